@@ -14,5 +14,7 @@ A move still waited for space before version 5, and if the disks filled after it
 - **Fix.** The receiver does not pause the transfer lane of a shard from which a player is arriving. An index of those players is derived from their records, so no format changes and version 4 has the fix too.
 - **Bound.** The lane is ordered, so the transfers ahead of the inventory pass too, and the lane pauses again when the move ends. Before version 5 those can be a whole outbox.
   So even such a lane pauses while the leader's disk is critically full, like a repair: an unreadable player is better than a cell that exits.
+- **fixes14c-1.** That bound was only the leader's. A tester, a model, left it space and filled both followers with 80 MB of transfers behind one move, which stopped the cell.
+  Moves now release at most 1 MiB during one pause of a leader (`TestMoveReleasesABoundedPartOfAPausedLane`). **A move behind more still waits for space:** `TestMoveBehindABacklogIntoACellWithNearlyFullDisksEnds` is the expected failure.
 - **Rejected without a build.** Sending the inventory in the market lane changes the lane of a move that spans the finalization, and with it the order. Looking for a move's messages in the waiting batches misses those behind a full window.
 - **Test.** `TestUnannouncedMoveIntoACellWithNearlyFullDisksEnds`.

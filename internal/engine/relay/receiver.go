@@ -72,6 +72,8 @@ type Receiver struct {
 	// While isPaused, the transfers of all sources but unpausedSources wait, except in the transfer lane of moveSources.
 	isPaused, lacksDiskSpace     bool
 	unpausedSources, moveSources []topology.ShardID
+	// moveSizeBytes have passed as those of moveSources during this pause.
+	moveSizeBytes int
 	unreported                   []*inboundChannel
 	congestion                   admission.Congestion
 }
@@ -111,16 +113,26 @@ func (r *Receiver) Receive(segment Segment, previousHop topology.NodeID) {
 }
 
 func (r *Receiver) queueBatch(batch queuedBatch) {
-	if batch.catalogRevision > r.catalogRevision || r.isChannelPaused(batch.Source, batch.Lane) {
+	if batch.catalogRevision > r.catalogRevision || !r.admitBatch(&batch.Batch) {
 		r.waiting = append(r.waiting, batch)
 	} else {
 		r.queues[batch.Lane].PushBack(batch)
 	}
 }
 
-func (r *Receiver) isChannelPaused(source topology.ShardID, lane outbox.Lane) bool {
-	return r.isPaused && lane != outbox.LaneMarket && !slices.Contains(r.unpausedSources, source) &&
-		(lane != outbox.LaneTransfer || !slices.Contains(r.moveSources, source))
+// maxMoveSizeBytes bounds what moves release during one pause. A lane is ordered, so a whole backlog can precede an
+// inventory, and the leader does not know how much of its followers' reserve is left.
+const maxMoveSizeBytes = 1 << 20
+
+// admitBatch reports whether batch may pass a pause.
+func (r *Receiver) admitBatch(batch *outbox.Batch) bool {
+	if !r.isPaused || batch.Lane == outbox.LaneMarket || slices.Contains(r.unpausedSources, batch.Source) {
+		return true
+	} else if batch.Lane != outbox.LaneTransfer || !slices.Contains(r.moveSources, batch.Source) || r.moveSizeBytes >= maxMoveSizeBytes {
+		return false
+	}
+	r.moveSizeBytes += len(batch.Data)
+	return true
 }
 
 // SetCatalogRevision releases the messages that wait for the shard to have revision.
@@ -143,7 +155,7 @@ func (r *Receiver) PauseTransfers(unpausedSources, moveSources []topology.ShardI
 // ResumeTransfers undoes any PauseTransfers.
 func (r *Receiver) ResumeTransfers() {
 	if r.isPaused {
-		r.isPaused = false
+		r.isPaused, r.moveSizeBytes = false, 0
 		r.requeueWaitingBatches()
 	}
 }

@@ -1,10 +1,13 @@
 package simulator
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -157,5 +160,36 @@ func TestUnannouncedMoveIntoACellWithNearlyFullDisksEnds(t *testing.T) {
 		}
 		s.runFor(5 * time.Second)
 		s.requireGold(newID, 1001)
+	}))
+}
+
+func TestMoveBehindABacklogIntoACellWithNearlyFullDisksEnds(t *testing.T) {
+	t.Parallel()
+	reportFailures(t, runCaseVariantAt(format.Version4, 0, func(s *script) {
+		newID := s.world.Regions.FormatPlayer(topology.PlayerID{Region: 1, Account: 7000})
+		recipient, attributes := s.createPlayer(s.getShard(newID), 8000), `{"a":"`+strings.Repeat("x", 1000)+`"}`
+		setNearlyFull := func(isNearlyFull bool) {
+			for _, member := range s.machines {
+				member.isDiskNearlyFull = isNearlyFull && member.region == 1
+			}
+			s.runFor(5 * time.Second)
+		}
+		entry := s.getCell()[0]
+		setNearlyFull(true)
+		for range 1300 {
+			serial := s.requireWrite(s.sender, `mint{reason:"seed" amounts{asset:"sword" quantity:1 attributes:%q}}`, attributes).Serial
+			s.requireWrite(s.sender, `transfer{recipient:%q amounts{asset:"sword" serial:%d}}`, recipient, serial)
+		}
+		s.beginAttempt(write{request: s.newRequest(s.sender, `move_player{new_player:%q}`, newID), entry: entry, acceptsRefusal: true})
+		s.runFor(5 * time.Second)
+		_, oldView := s.executeRead(s.shard, newPlayerQuery(s.sender))
+		_, newView := s.executeRead(s.getShard(newID), newPlayerQuery(newID))
+		var failure error
+		if oldView.GetPlayer() == nil && newView.GetPlayer() == nil {
+			failure = fmt.Errorf("neither player=%s nor new_player=%s can be read", s.sender, newID)
+		}
+		expectedfailure.Require(t, "fixes7b-3", failure)
+		setNearlyFull(false)
+		s.requireGold(newID, 1000)
 	}))
 }
