@@ -18,3 +18,6 @@ Small offers and purchases are never refused for it. The cost is that a few play
 
 **Still open.** Each player may create 20,000 permanent records a day. A quota for a whole shard would let a few players stop all others' writes, so none was built.
 `TestDailyQuotasOfAShardsPlayersAreBoundedTogether` is the expected failure.
+
+**Withdrawn offers (fixes14c-2, open).** A tester, a model, had 60 players replace offers of 250 KB with empty ones, and a bystander's remote purchase took 3.1 s instead of 0.22. The offers return in the reverse channel, which the limit does not count,
+and a return cannot be refused. Sending it in the transfer lane was not tried. `TestWithdrawnLargeOffersDoNotFillAChannel` is the expected failure.

@@ -66,3 +66,6 @@ such as the header, the outbox and the drops, and a checkpoint from before versi
 
 **Tests.** `TestReplicasWithDifferentDamageToUnchangedLiveStateRecover` fails without the fix. The economy's test world compares the checksum with the stored rows at each restart.
 `TestReplicasWithDifferentDamageToLiveStateRecover` now loses registers that have changed between the checkpoints, and is expected to fail.
+
+**fixes14b-1.** A tester, a model, damaged listings while the only load cancelled them, and no replica recovered in 3 of 3 runs. An earlier peer's gap also has the rows that this replica has removed since, so each candidate fails the checksum.
+Left to try: applying the replica's own tombstones to the candidates.
