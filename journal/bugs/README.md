@@ -716,3 +716,5 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes9c-3: the promise check ended without a verdict after a long chain of moves](fixes9c-3-promise-check-without-a-verdict.md)
 - [index2-2: at a light load, a node gained small blob files without a limit](index2-2-blob-files-accumulate.md)
 - [fixes14a-2: idle watches of remote listings delayed shared reads](fixes14a-2-idle-watches-delay-shared-reads.md)
+- [fixes14a-1: a job at a steady rate lost a third of its calls](fixes14a-1-steady-job-loses-calls.md)
+- [fixes14a-4: retries for a crashed cell saturate a TypeScript process (open)](fixes14a-4-retries-saturate-typescript.md)
