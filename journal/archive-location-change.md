@@ -44,7 +44,7 @@ A cell that is lost before its first checkpoint at the new location has its hist
 ## What remains
 
 If the previous location was unavailable and the operator never repeats `enable`, a restore with the earlier file cannot know of the change.
-A cell that is lost after `enable` and before its first checkpoint at the new location keeps the dependency until `enable` is repeated; `status` says so.
+A cell that is lost after `enable` and before its first checkpoint at the new location keeps the dependency until it is restored, like one that was down before; `status` says so.
 
 ## Shards that upload no checkpoint
 
@@ -54,7 +54,7 @@ A second tester showed that a cell that is down (fixes13c-4), or restored and st
 | --- | --- |
 | A node reads the predecessor for a repair, and copies for a silent shard | The first plan. It ends the dependency without the operator, but breaks the promise that a node contacts only its endpoint. Not built |
 | `enable` copies the whole predecessor, and deletes the record | Up to 172,800 segments per shard, and the leaders need the record to upload their backlog. Not built |
-| `enable` copies from the world's last cut on, and marks the record with the shards that are down | Chosen. All shards are copied, because a whole restore needs each at the lost cell's last time |
+| `enable` copies from the world's last cut on, and marks the record with the shards that are down | The copy was kept, but the marker lost data (fixes15a-1, -2) and was removed: a copy is complete only as of its time, so the record now stays until each leader has written a checkpoint. All shards are copied, because a whole restore needs each at the lost cell's last time |
 
 "Its log has not grown" is the wrong test for a shard that is down: a standby uploads its last entries 2 s after the loss. `enable` compares the shards' ends instead.
 

@@ -95,7 +95,7 @@ func (c *archiveEnableCommand) Run(ctx context.Context) error {
 	}
 	fmt.Fprintf(standardOutput, "Keep a copy of %s away from the machines: it has the only key to the archive.\n", c.Directory.GetArchiveSettingsPath())
 	if err := archive.CopyDependencies(ctx, c.Directory.GetArchiveSettingsPath(), func(message string) { fmt.Fprintln(standardOutput, message) }); err != nil {
-		printWarning(fmt.Sprintf("a cell that is down, or has just been restored, may still need a previous location; repeat this command once that is available: %v", err))
+		printWarning(fmt.Sprintf("a cell that is down, or has just been restored, needs a previous location, whose copy is incomplete; keep that location, and repeat this command if it was unavailable: %v", err))
 	}
 	return nil
 }

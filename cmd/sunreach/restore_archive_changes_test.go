@@ -107,6 +107,25 @@ func TestNewKeyKeepsTheSettingsAndRetiresTheLocationOfMovedNodes(t *testing.T) {
 	}
 }
 
+func TestStaleCopyOfTheSettingsDoesNotHideThePreviousLocation(t *testing.T) {
+	t.Parallel()
+	sunreach, second, third := newShell(t), t.TempDir(), t.TempDir()
+	path := filepath.Join(sunreach.directory, archiveSettingsPath)
+	lastPath := filepath.Join(filepath.Dir(path), "archive.last.toml")
+	sunreach.runCommand("init --region europe=127.0.0.1:7000,127.0.0.1:7010,127.0.0.1:7020")
+	sunreach.runCommand("archive enable " + t.TempDir())
+	stale, err := archive.LoadSettings(lastPath)
+	requireNoError(t, err, os.Remove(path))
+	sunreach.runCommand("archive enable " + second)
+	requireNoError(t, stale.Save(lastPath), os.RemoveAll(filepath.Join(sunreach.directory, defaultWorldDirectory, "nodes")))
+	sunreach.runCommand("archive enable " + third)
+	for pattern, expectedCount := range map[string]int{second + "/*/retired/location-*": 1, third + "/*/predecessors/*": 2} {
+		if paths, _ := filepath.Glob(pattern); len(paths) != expectedCount {
+			t.Errorf("pattern=%q matches %v, expected %d objects", pattern, paths, expectedCount)
+		}
+	}
+}
+
 func TestRestoredCellGetsItsHistoryAfterAChangeOfTheLocation(t *testing.T) {
 	t.Parallel()
 	sunreach, running := startProtectedWorld(t)

@@ -95,13 +95,14 @@ func TestRevokeToken(t *testing.T) {
 	// leaked.txt is wrapped, and in UTF-16 with a byte order mark.
 	encoded, encodeErr := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(leaked[:76] + "\r\n  " + leaked[76:] + "\r\n")
 	requireNoError(t, encodeErr, os.WriteFile(filepath.Join(sunreach.directory, "leaked.txt"), []byte(encoded), 0o600))
-	requireNoError(t, os.WriteFile(filepath.Join(sunreach.directory, "plain.txt"), []byte(leaked+"\r\n"), 0o600))
+	plain := issueToken("game-server zone-2")
+	requireNoError(t, os.WriteFile(filepath.Join(sunreach.directory, "plain.txt"), []byte(plain+"\r\n"), 0o600))
 	for _, name := range []string{"plain.txt", "leaked.txt"} {
 		if output := sunreach.runCommand("token revoke --file " + name); !strings.Contains(output, "on 3 of 6 nodes") {
 			t.Errorf("file=%s: output = %q, expected 3 of 6 nodes", name, output)
 		}
 	}
-	for _, token := range []string{leaked, playerToken} {
+	for _, token := range []string{plain, leaked, playerToken} {
 		if answer := readPlayer(europe[1], token); !strings.Contains(answer, revoked) {
 			t.Errorf("answer = %s, expected %q", answer, revoked)
 		}

@@ -30,7 +30,7 @@ func (d Directory) GetArchiveSettingsPath() string {
 // ChangeArchiveSettings writes the changed settings for the authority and every node. The encryption key is created once. An enabled
 // archive must first accept an object and return it. It calls warn if it cannot retire an earlier location, which may be gone or unknown.
 func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archive.Settings) error, warn func(error)) error {
-	var previous archive.Settings
+	var candidates []archive.Settings
 	var opened *archive.Archive
 	var hasMovedNode bool
 	err := d.changeSharedFile(archive.SettingsFileName, func(world *topology.World) (forAuthority, forNodes savedFile, err error) {
@@ -43,11 +43,11 @@ func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archi
 		} else if settings.Epoch != world.Epoch {
 			return nil, nil, fmt.Errorf("%s has epoch=%d, but the world has epoch=%d; move the file away", d.GetArchiveSettingsPath(), settings.Epoch, world.Epoch)
 		}
-		previous, hasMovedNode = d.findPreviousArchiveSettings(world, settings), d.hasMovedNode(world)
+		candidates, hasMovedNode = d.findPreviousArchiveSettings(world, settings), d.hasMovedNode(world)
 		if isMissing {
 			// Only the key is new. It needs another location, which the operator must name.
 			key := settings.EncryptionKey
-			settings = previous
+			settings = candidates[0]
 			settings.EncryptionKey, settings.Location = key, ""
 		}
 		if err := change(&settings); err != nil {
@@ -59,8 +59,11 @@ func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archi
 		if err := opened.Initialize(ctx, world); err != nil {
 			return nil, nil, err
 		}
-		if err := opened.PutPredecessor(ctx, previous, hlc.FromTime(time.Now())); err != nil {
-			return nil, nil, err
+		now := hlc.FromTime(time.Now())
+		for index, previous := range candidates {
+			if err := opened.PutPredecessor(ctx, previous, now-hlc.Timestamp(index)); err != nil {
+				return nil, nil, err
+			}
 		}
 		// The key must not be lost once an object has it.
 		return settings, settings, settings.Save(d.GetArchiveSettingsPath())
@@ -68,13 +71,17 @@ func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archi
 	if err != nil {
 		return err
 	}
-	if previous.Location == "" && hasMovedNode {
-		warn(errUnknownPreviousArchive)
-	} else if err := opened.RetirePrevious(ctx, previous); err != nil {
-		warn(fmt.Errorf("neither a node nor a restore with an earlier archive.toml can notice the change, so check `sunreach status` "+
-			"after copying the file, and repeat this command once that location is available: %w", err))
+	// The copy comes first, because an unavailable location delays the retirement.
+	saveErr := opened.GetSettings().Save(filepath.Join(d.getAuthorityPath(), lastArchiveSettingsName))
+	for _, previous := range candidates {
+		if previous.Location == "" && hasMovedNode {
+			warn(errUnknownPreviousArchive)
+		} else if err := opened.RetirePrevious(ctx, previous); err != nil {
+			warn(fmt.Errorf("neither a node nor a restore with an earlier archive.toml can notice the change, so check `sunreach status` "+
+				"after copying the file, and repeat this command once that location is available: %w", err))
+		}
 	}
-	return opened.GetSettings().Save(filepath.Join(d.getAuthorityPath(), lastArchiveSettingsName))
+	return saveErr
 }
 
 func (d Directory) hasMovedNode(world *topology.World) bool {
@@ -85,22 +92,25 @@ func (d Directory) hasMovedNode(world *topology.World) bool {
 }
 
 // findPreviousArchiveSettings returns ofAuthority, or a copy's settings if the operator has deleted that file or replaced its key.
-// The nodes' copies take precedence, because earlier binaries update only those.
-func (d Directory) findPreviousArchiveSettings(world *topology.World, ofAuthority archive.Settings) archive.Settings {
+// The nodes' copies take precedence, because earlier binaries update only those. For the same reason the authority's second copy
+// may be stale, so it returns both if ofAuthority has another key and location.
+func (d Directory) findPreviousArchiveSettings(world *topology.World, ofAuthority archive.Settings) []archive.Settings {
 	hasNodeCopy := false
 	for _, member := range world.ListPeers() {
 		settings, err := archive.LoadSettings(filepath.Join(d.GetNodePath(member.Name), archive.SettingsFileName))
 		if err != nil || settings.Epoch != world.Epoch {
 			continue
 		} else if hasNodeCopy = true; settings.EncryptionKey != ofAuthority.EncryptionKey {
-			return settings
+			return []archive.Settings{settings}
 		}
 	}
 	last, err := archive.LoadSettings(filepath.Join(d.getAuthorityPath(), lastArchiveSettingsName))
-	if err == nil && !hasNodeCopy && last.Epoch == world.Epoch && last.EncryptionKey != ofAuthority.EncryptionKey {
-		return last
+	if err != nil || hasNodeCopy || last.Epoch != world.Epoch || last.EncryptionKey == ofAuthority.EncryptionKey {
+		return []archive.Settings{ofAuthority}
+	} else if ofAuthority.Location == "" || ofAuthority.Config == last.Config {
+		return []archive.Settings{last}
 	}
-	return ofAuthority
+	return []archive.Settings{ofAuthority, last}
 }
 
 // copyArchiveSettings gives a new node the world's settings, if it has any.

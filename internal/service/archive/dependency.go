@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,13 +20,10 @@ import (
 
 // The archive depends on a predecessor until pruning deletes its record. Each leader's checkpoints end that for its shard.
 // For a shard that cannot upload one, the operator's commands copy the objects, because no node contacts a predecessor.
+// A copy never ends the dependency: the shard's nodes may return with the earlier settings, and upload to the predecessor.
 
-const (
-	// copiedInfix joins a record's name and a shard to the name of the marker for predecessor.copiedShards.
-	copiedInfix = "-copied-"
-	// stallTimeout is the time without an upload after which a shard counts as down.
-	stallTimeout = 5 * time.Second
-)
+// stallTimeout is the time without an upload after which a shard counts as down.
+const stallTimeout = 5 * time.Second
 
 // CopyDependencies copies from the predecessors of the archive whose settings are at settingsPath what no leader
 // will upload: the history that a restored cell has yet to fetch, and the last cut with a cell that is down. It may be repeated.
@@ -42,30 +41,33 @@ func CopyDependencies(ctx context.Context, settingsPath string, reportProgress f
 	}
 	var unreadableErr error
 	union := current.joinPredecessors(func(message string) { unreadableErr = errors.New(message) })
-	if err := union.copyLifeStarts(ctx, world.Regions, reportProgress); err != nil || unreadableErr != nil {
-		return errors.Join(err, unreadableErr)
+	copyErr := union.copyLifeStarts(ctx, world.Regions, reportProgress)
+	if unreadableErr != nil || copyErr != nil && !IsObjectLost(copyErr) {
+		return errors.Join(copyErr, unreadableErr)
 	}
 	stalled, err := union.listStalledShards(ctx, world.Regions.ListShards())
 	if err != nil || len(stalled) == 0 {
-		return err
+		return errors.Join(copyErr, err)
 	}
 	reportProgress(fmt.Sprintf("%d shards upload nothing; copying what their restore needs from the previous location", len(stalled)))
-	return union.copyLastCut(ctx, world.Regions, stalled)
+	return errors.Join(copyErr, union.copyLastCut(ctx, world.Regions))
 }
 
 // copyLifeStarts copies each shard's last checkpoint if a restore has stored it: the replicas fetch their history from that.
-func (a *Archive) copyLifeStarts(ctx context.Context, layout topology.Layout, reportProgress func(message string)) error {
+func (a *Archive) copyLifeStarts(ctx context.Context, layout topology.Layout, reportProgress func(message string)) (lostErr error) {
 	for _, shard := range layout.ListShards() {
 		positions, err := a.listCheckpoints(ctx, shard)
 		if count := len(positions); count > 0 && replicastore.GetLife(positions[count-1].Index) > 0 && replicastore.IsLifeStart(positions[count-1].Index) {
 			reportProgress(fmt.Sprintf("copying the history of the restored shard %s from the previous location", layout.FormatShard(shard)))
 			err = a.copyFromPredecessors(ctx, shard, positions[count-1])
 		}
-		if err != nil {
+		if IsObjectLost(err) {
+			lostErr = err
+		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return lostErr
 }
 
 // listStalledShards returns the shards whose log ends over stallTimeout before another's. It waits long enough to find one that has just been lost.
@@ -92,24 +94,46 @@ func (a *Archive) listStalledShards(ctx context.Context, shards []topology.Shard
 	return stalled, nil
 }
 
-// copyLastCut copies the chains of the world's last cut and all later objects, and then marks the records with the stalled shards.
-func (a *Archive) copyLastCut(ctx context.Context, layout topology.Layout, stalled []topology.ShardID) error {
+// copyLastCut copies the chains of the world's last cut and all later objects.
+func (a *Archive) copyLastCut(ctx context.Context, layout topology.Layout) error {
 	cut, err := a.FindWorldCut(ctx, layout, Latest)
 	if err != nil {
 		return err
 	}
+	// The first renewal covers an interruption, and the second what a leader uploads to a predecessor during the copy.
+	if err := a.renewPredecessors(ctx, layout.ListShards()); err != nil {
+		return err
+	}
 	for _, chain := range cut.Chains {
-		if err := a.copyChain(ctx, chain); err != nil {
+		err = errors.Join(err, a.copyChain(ctx, chain))
+	}
+	return errors.Join(err, a.renewPredecessors(ctx, layout.ListShards()))
+}
+
+// renewPredecessors records the predecessors, which must be readable, as replaced after every stored object.
+// Pruning then takes no copied checkpoint for a leader's, and the scrub reports no gap that begins at the end of a copy.
+func (a *Archive) renewPredecessors(ctx context.Context, shards []topology.ShardID) error {
+	ends, err := a.FindStoredEnds(ctx, shards)
+	if err != nil {
+		return err
+	}
+	lastTime := slices.Max(ends)
+	for _, previous := range a.predecessors {
+		lastTime = max(lastTime, previous.replacedAt)
+	}
+	for index, previous := range a.predecessors {
+		// Each record needs its own name, which no earlier renewal has used.
+		replacedAt := lastTime + hlc.Timestamp(len(a.predecessors)-index)
+		if previous.archive.settings.hasLocationOf(a.settings) {
+			continue
+		} else if err := a.PutPredecessor(ctx, previous.archive.settings, replacedAt); err != nil {
+			return err
+		} else if err := a.store.Delete(ctx, []string{previous.recordName}); err != nil {
 			return err
 		}
+		a.predecessors[index].recordName, a.predecessors[index].replacedAt = a.getRecordName(replacedAt), replacedAt
 	}
-	records, err := a.withRetries(retryTimeout, objectstore.IsTransient).listPredecessors(ctx)
-	for _, previous := range records {
-		for _, shard := range stalled {
-			err = errors.Join(err, a.putObject(ctx, previous.recordName+copiedInfix+shard.String(), nil))
-		}
-	}
-	return err
+	return nil
 }
 
 // copyChain copies a shard's objects from chain's checkpoint on. The last manifest comes first, so that pruning sees which chunks are shared.
@@ -119,15 +143,14 @@ func (a *Archive) copyChain(ctx context.Context, chain *Chain) error {
 	if err := errors.Join(segmentErr, checkpointErr); err != nil {
 		return err
 	}
-	if err := a.copyMissingObjects(ctx, a.getShardPath(chain.Shard, logDirectory), segments); err != nil {
-		return err
-	}
+	err := a.copyMissingObjects(ctx, a.getShardPath(chain.Shard, logDirectory), segments)
 	for _, position := range slices.Backward(positions[countThrough(positions, chain.Checkpoint.Timestamp-1):]) {
-		if err := a.copyFromPredecessors(ctx, chain.Shard, position); err != nil && !IsObjectLost(err) {
-			return err
+		if err != nil && !IsObjectLost(err) {
+			break
 		}
+		err = cmp.Or(a.copyFromPredecessors(ctx, chain.Shard, position), err)
 	}
-	return nil
+	return err
 }
 
 // copyFromPredecessors gives the current location the objects of a checkpoint that it lacks, because the nodes read no other.
@@ -143,18 +166,20 @@ func (a *Archive) copyFromPredecessors(ctx context.Context, shard topology.Shard
 	for _, part := range loaded.chunks {
 		names = append(names, part.name)
 	}
-	if err := a.copyMissingObjects(ctx, a.getShardPath(shard, chunkDirectory), names); err != nil {
+	// The live state must not depend on a lost chunk of history.
+	if err = a.copyMissingObjects(ctx, a.getShardPath(shard, chunkDirectory), names); err != nil && !IsObjectLost(err) {
 		return err
 	}
-	return a.copyMissingObjects(ctx, a.getShardPath(shard, checkpointDirectory), []string{position.String()})
+	return cmp.Or(a.copyMissingObjects(ctx, a.getShardPath(shard, checkpointDirectory), []string{position.String()}), err)
 }
 
-// copyMissingObjects copies those of the names in directory that only a predecessor has.
+// copyMissingObjects copies those of the names in directory that only a predecessor has. If one is lost, it copies the others and returns that error.
 func (a *Archive) copyMissingObjects(ctx context.Context, directory string, names []string) error {
 	stored, err := a.withRetries(retryTimeout, objectstore.IsTransient).store.List(ctx, directory, "")
 	if err != nil {
 		return err
 	}
+	var lostErr atomic.Pointer[error]
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(maxPrefetchCount)
 	for _, name := range names {
@@ -165,36 +190,29 @@ func (a *Archive) copyMissingObjects(ctx context.Context, directory string, name
 			objectPath := path.Join(directory, name)
 			compressed, err := a.getCompressedObject(ctx, objectPath)
 			if IsObjectLost(err) {
-				return nil // The live state must not depend on a lost chunk of history.
+				lostErr.Store(new(fmt.Errorf("cannot copy object=%q: %w", objectPath, err)))
+				return nil
 			} else if err != nil {
 				return err
 			}
 			return a.store.Put(ctx, objectPath, a.encryptObject(objectPath, compressed))
 		})
 	}
-	return copies.Wait()
+	if err := copies.Wait(); err != nil || lostErr.Load() == nil {
+		return err
+	}
+	return *lostErr.Load()
 }
 
-// deletePredecessors deletes the record of each predecessor that no restore to retentionStart or later needs, nor one
-// to the last checkpoint of a shard that has not been copied. checkpoints has at least one for each of shards.
-func (a *Archive) deletePredecessors(ctx context.Context, shards []topology.ShardID, checkpoints [][]Position, retentionStart hlc.Timestamp) error {
+// deletePredecessors deletes the record of each predecessor that no time from horizon on needs. checkpoints has those of each shard.
+func (a *Archive) deletePredecessors(ctx context.Context, checkpoints [][]Position, horizon hlc.Timestamp) error {
 	listed, err := a.listPredecessors(ctx)
 	var obsolete []string
 	for _, previous := range listed {
-		var uncopied [][]Position
-		horizon := retentionStart
-		for index, positions := range checkpoints {
-			if !slices.Contains(previous.copiedShards, shards[index].String()) {
-				uncopied, horizon = append(uncopied, positions), min(horizon, positions[len(positions)-1].Timestamp)
-			}
-		}
-		if horizon > previous.replacedAt && !slices.ContainsFunc(uncopied, func(positions []Position) bool {
+		if !slices.ContainsFunc(checkpoints, func(positions []Position) bool {
 			return countThrough(positions, horizon) <= countThrough(positions, previous.replacedAt)
 		}) {
 			obsolete = append(obsolete, previous.recordName)
-			for _, shard := range previous.copiedShards {
-				obsolete = append(obsolete, previous.recordName+copiedInfix+shard)
-			}
 		}
 	}
 	return errors.Join(err, a.store.Delete(ctx, obsolete))

@@ -19,21 +19,57 @@ import (
 	"github.com/sulvane/sunreach/internal/platform/objectstore"
 )
 
-func TestCopiedCutEndsTheDependencyOfAShardThatIsDown(t *testing.T) {
+func TestCopiedCutKeepsTheRecordOfThePreviousLocation(t *testing.T) {
+	for _, hasLateCheckpoint := range []bool{false, true} {
+		r, _ := newArchivedReplica(t)
+		previous := r.archive.settings
+		current, err := Open(r.getMovedSettings())
+		economytest.RequireNoError(t, err)
+		replacedAt := r.now
+		if hasLateCheckpoint {
+			replacedAt = 1 // The leader has missed the change.
+		}
+		r.changeSettings(current.settings)
+		records, err := current.listPredecessors(t.Context())
+		economytest.RequireNoError(t, err)
+		economytest.RequireNoError(t, current.store.Delete(t.Context(), []string{records[0].recordName}))
+		economytest.RequireNoError(t, current.PutPredecessor(t.Context(), previous, replacedAt))
+		r.openForRestore(current.settings)
+		economytest.RequireNoError(t, r.archive.copyLastCut(t.Context(), testLayout))
+		economytest.RequireNoError(t, current.prune(t.Context(), testShards, r.now.Add(90*time.Minute)))
+		economytest.RequireNoError(t, r.uploader.updatePreviousLocations(t.Context()))
+		economytest.RequireEqual(t, "previous_locations", fmt.Sprint(r.uploader.GetStatus().PreviousLocations), fmt.Sprint([]string{previous.Location}))
+		economytest.RequireNoError(t, os.RemoveAll(previous.Location))
+		economytest.RequireEqual(t, "warning_count", r.openForRestore(current.settings), 1)
+		r.checkHistory()
+	}
+}
+
+func TestCopyReportsALostChunk(t *testing.T) {
 	r, _ := newArchivedReplica(t)
-	previous := r.archive.settings
+	chunks, err := r.archive.listChunks(t.Context(), testShards[0])
+	economytest.RequireNoError(t, err)
+	economytest.RequireNoError(t, r.archive.store.Put(t.Context(), r.archive.getShardPath(testShards[0], chunkDirectory, chunks[len(chunks)-1]), []byte("damaged")))
+	r.changeSettings(r.getMovedSettings())
+	r.openForRestore(r.archive.settings)
+	if err := r.archive.copyLastCut(t.Context(), testLayout); !IsObjectLost(err) {
+		t.Errorf("error = %v, expected the damaged chunk", err)
+	}
+}
+
+func TestGapAfterACopyIsNoLoss(t *testing.T) {
+	r, _ := newArchivedReplica(t)
+	previous := r.archive
 	r.changeSettings(r.getMovedSettings())
 	current := r.archive
+	// The leader has yet to get the new settings.
+	end := Position{r.now.Add(time.Minute), uint64(len(r.log)) + 1}
+	economytest.RequireNoError(t, previous.putObject(t.Context(), previous.getShardPath(testShards[0], checkpointDirectory, end.String()), new(manifest).encode()))
 	r.openForRestore(current.settings)
-	economytest.RequireNoError(t, r.archive.copyLastCut(t.Context(), testLayout, testShards))
-	for index, expected := range [][]string{{previous.Location}, nil} {
-		economytest.RequireNoError(t, current.prune(t.Context(), testShards, r.now.Add(time.Duration(index+1)*45*time.Minute)))
-		economytest.RequireNoError(t, r.uploader.updatePreviousLocations(t.Context()))
-		economytest.RequireEqual(t, "previous_locations", fmt.Sprint(r.uploader.GetStatus().PreviousLocations), fmt.Sprint(expected))
-	}
-	economytest.RequireNoError(t, os.RemoveAll(previous.Location))
-	economytest.RequireEqual(t, "warning_count", r.openForRestore(current.settings), 0)
-	r.checkHistory()
+	economytest.RequireNoError(t, r.archive.copyLastCut(t.Context(), testLayout))
+	records, err := current.listPredecessors(t.Context())
+	economytest.RequireNoError(t, err)
+	economytest.RequireEqual(t, "gap_count", len(excludePredecessorGaps([]Gap{{After: end.Timestamp}}, records)), 0)
 }
 
 func TestOnlyAShardThatLagsBehindAnotherIsStalled(t *testing.T) {

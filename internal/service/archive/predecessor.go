@@ -7,7 +7,6 @@ import (
 	"path"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -25,11 +24,9 @@ const predecessorTimeout = 10 * time.Second
 
 // predecessor is an earlier location.
 type predecessor struct {
-	// recordName is that of the object with its settings, and replacedAt the time of the change by the operator's clock.
+	// recordName is that of the object with its settings, and replacedAt the time of the change by the operator's clock, or the end of a later copy.
 	recordName string
 	replacedAt hlc.Timestamp
-	// copiedShards were down when CopyDependencies copied all that their restore needs.
-	copiedShards []string
 	// location is empty if the record is unreadable.
 	location string
 	// archive is nil if err is not.
@@ -46,18 +43,19 @@ func (a *Archive) PutPredecessor(ctx context.Context, previous Settings, replace
 	if err != nil {
 		return err
 	}
-	return a.putObject(ctx, a.getWorldPath(predecessorDirectory, fmt.Sprintf("%019d", replacedAt)), encoded)
+	return a.putObject(ctx, a.getRecordName(replacedAt), encoded)
+}
+
+func (a *Archive) getRecordName(replacedAt hlc.Timestamp) string {
+	return a.getWorldPath(predecessorDirectory, fmt.Sprintf("%019d", replacedAt))
 }
 
 // listPredecessors returns the direct predecessors from the latest on, and opens none.
 func (a *Archive) listPredecessors(ctx context.Context) (listed []predecessor, err error) {
 	names, err := a.store.List(ctx, a.getWorldPath(predecessorDirectory), "")
-	copiedShards := map[string][]string{}
 	for _, name := range slices.Backward(names) {
-		if record, shard, isMarker := strings.Cut(name, copiedInfix); isMarker {
-			copiedShards[record] = append(copiedShards[record], shard)
-		} else if replacedAt, err := strconv.ParseInt(name, 10, 64); err == nil {
-			listed = append(listed, predecessor{recordName: a.getWorldPath(predecessorDirectory, name), replacedAt: hlc.Timestamp(replacedAt), copiedShards: copiedShards[name]})
+		if replacedAt, err := strconv.ParseInt(name, 10, 64); err == nil {
+			listed = append(listed, predecessor{recordName: a.getWorldPath(predecessorDirectory, name), replacedAt: hlc.Timestamp(replacedAt)})
 		}
 	}
 	return listed, err

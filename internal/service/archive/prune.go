@@ -17,8 +17,7 @@ func (a *Archive) prune(ctx context.Context, shards []topology.ShardID, now hlc.
 	if err := a.checkMarker(ctx, a.settings.getRetentionMarker(), errRetentionRetired); err != nil {
 		return err
 	}
-	retentionStart := now.Add(-time.Duration(a.settings.RetentionSeconds) * time.Second)
-	horizon := retentionStart
+	horizon := now.Add(-time.Duration(a.settings.RetentionSeconds) * time.Second)
 	checkpoints := make([][]Position, len(shards))
 	for index, shard := range shards {
 		if checkpoints[index], err = a.listCheckpoints(ctx, shard); err != nil || len(checkpoints[index]) == 0 {
@@ -30,7 +29,7 @@ func (a *Archive) prune(ctx context.Context, shards []topology.ShardID, now hlc.
 		// One shard's failure must not keep the others' objects.
 		err = errors.Join(err, a.pruneShard(ctx, shard, checkpoints[index], horizon))
 	}
-	return errors.Join(err, a.deletePredecessors(ctx, shards, checkpoints, retentionStart))
+	return errors.Join(err, a.deletePredecessors(ctx, checkpoints, horizon))
 }
 
 // pruneShard deletes the manifests first, so that an interruption leaves no checkpoint without its chunks or log.

@@ -59,6 +59,9 @@ func (a *Archive) PutResumed(ctx context.Context, resumed *ResumedShard) error {
 	err := writer.write(ctx)
 	if err == nil {
 		err = a.copyFromPredecessors(ctx, shard, writer.position)
+		if IsObjectLost(err) {
+			return nil // The live state must not depend on a lost chunk of history.
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("store the checkpoint of shard %s: %w", resumed.State.GetLayout().FormatShard(shard), err)
