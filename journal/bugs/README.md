@@ -718,11 +718,8 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes14a-2: idle watches of remote listings delayed shared reads](fixes14a-2-idle-watches-delay-shared-reads.md)
 - [fixes14a-1: a job at a steady rate lost a third of its calls](fixes14a-1-steady-job-loses-calls.md)
 - [fixes14a-4: retries for a crashed cell saturate a TypeScript process (open)](fixes14a-4-retries-saturate-typescript.md)
-<<<<<<< HEAD
-=======
 - [fixes15a-1: `enable` copied an unreadable checkpoint, and marked its shard as copied](fixes15a-1-copy-skips-damaged-chunk.md)
 - [fixes15a-2: the marker of a copy outlived the cell's return](fixes15a-2-copied-cell-returns.md)
 - [fixes15a-3: a stale `archive.last.toml` overrode the authority's file](fixes15a-3-stale-last-settings.md)
 - [fixes15a-4: a copy, and a file that arrived later, were reported as a loss](fixes15a-4-late-file-after-copy.md)
 - [fixes15a-5: while a cell is down, the previous location stays named (open)](fixes15a-5-down-cell-keeps-record.md)
->>>>>>> e0a6b1a0 (Keep a previous archive location until leaders replace it)
