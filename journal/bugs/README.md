@@ -723,3 +723,5 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes15a-3: a stale `archive.last.toml` overrode the authority's file](fixes15a-3-stale-last-settings.md)
 - [fixes15a-4: a copy, and a file that arrived later, were reported as a loss](fixes15a-4-late-file-after-copy.md)
 - [fixes15a-5: while a cell is down, the previous location stays named (open)](fixes15a-5-down-cell-keeps-record.md)
+- [fixes14d-1: a region followed a held wrong step during a short cut](fixes14d-1-cut-region-follows-a-held-step.md)
+- [fixes14d-2: a rolling restart accepted a held wrong step of under 4 minutes](fixes14d-2-rolling-restart-accepts-a-held-step.md)

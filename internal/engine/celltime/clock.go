@@ -32,7 +32,7 @@ type peerClock struct {
 	jumpExpiresAt time.Duration
 	// isOptional means that the clock is part of a round only while it has bounds.
 	isOptional bool
-	// heldStep is the step forward that the peer last reported. It counts until heldStepExpiresAt.
+	// heldStep is the step that the peer last reported. It counts until heldStepExpiresAt.
 	heldStep, heldStepExpiresAt time.Duration
 }
 
@@ -53,6 +53,10 @@ type Clock struct {
 	areStepsReported bool
 	// hasJoined is set once the interval has been accurate.
 	hasJoined bool
+	// joinedAt is the monotonic time at which hasJoined was set, or the current one before that.
+	joinedAt time.Duration
+	// hasStepped is set once this process has held or accepted a step. It then ignores the steps that peers still hold.
+	hasStepped bool
 	// adoptedUntil ends the time in which the cell's other nodes may adopt the date that this one has.
 	adoptedUntil time.Duration
 	// lowerBounds and upperBounds are those of the last round, in ascending order.
@@ -123,6 +127,10 @@ func (c *Clock) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	c.bounds, c.monotonic = c.bounds.advance(c.monotonic, monotonic), monotonic
 	c.checkSuspension(c.GetHeldStep() - previousStep)
 	c.applyRound(c.measureRound())
+	c.hasStepped = c.hasStepped || c.GetHeldStep() != 0
+	if !c.hasJoined {
+		c.joinedAt = monotonic
+	}
 	if c.IsBounded() && monotonic >= c.adoptedUntil {
 		c.correctSteadyClock(wall)
 	}
@@ -175,6 +183,9 @@ func (c *Clock) correctSteadyClock(wall hlc.Timestamp) {
 	case !c.hasJoined && (c.bounds.getDistance(steady) > hlc.MaxAutomaticStep || c.steady.GetHeldStep().Abs() > hlc.MaxAutomaticStep && c.IsAccurate()):
 		// A new process continues its cell's time. Otherwise restarting the nodes in turn would accept a step that all were holding.
 		c.steady.Adopt(c.bounds.clamp(steady))
+	case !c.hasStepped && c.monotonic <= c.joinedAt+heldStepLifetime && c.IsAccurate() && c.IsSkewed() && c.isStepHeldByPeer(steady):
+		// From cluster version 5 a smaller step can stay held too. The lower bound keeps successive restarts from moving the time ahead.
+		c.steady.Adopt(c.bounds.earliest)
 	}
 }
 
@@ -230,7 +241,10 @@ func (c *Clock) GetSteadyTime() hlc.Timestamp { return c.steady.Now() }
 func (c *Clock) GetHeldStep() time.Duration { return c.steady.GetHeldStep() }
 
 // AcceptStep makes the steady clock follow the wall clock.
-func (c *Clock) AcceptStep() { c.steady.AcceptStep() }
+func (c *Clock) AcceptStep() {
+	c.steady.AcceptStep()
+	c.hasStepped = true
+}
 
 // GetWallOffset returns the wall clock minus Now.
 func (c *Clock) GetWallOffset() time.Duration {

@@ -8,7 +8,7 @@ import (
 )
 
 // A cell cannot find a wrong step that most of its clocks share. So each node compares its wall clock with one cell of
-// every other region, or with another cell of its own if it reaches none, and holds a step that they do not confirm.
+// every other region, or with another cell of its own in a world of one region, and holds a step that they do not confirm.
 // The comparison never sets a clock, because nothing proves that the other cell is the right one.
 
 const (
@@ -23,9 +23,8 @@ const (
 
 // ComparedCells is a node's view of the cells that it can compare its clock with.
 type ComparedCells interface {
-	// HasOtherCells reports whether the world has any, reachable or not.
-	HasOtherCells() bool
-	// GetComparedRegions returns the reachable other regions, or else the node's own if that has another cell.
+	// GetComparedRegions returns the other regions, or else the node's own if that has another cell.
+	// It includes unreachable ones, so that a cut cannot turn a minority into a majority.
 	GetComparedRegions() topology.RegionSet
 	// RequestClockReport asks a node of region, which depends on attempt. The answer goes to Source.AddClockReport.
 	RequestClockReport(region topology.RegionID, attempt int)
@@ -90,5 +89,5 @@ func (s *Source) RunComparison(cells ComparedCells) {
 			}
 		}
 	}
-	s.steady.SetStepContested(cells.HasOtherCells() && (voterCount == 1 || 2*agreeingCount <= voterCount))
+	s.steady.SetStepContested(2*agreeingCount <= voterCount)
 }

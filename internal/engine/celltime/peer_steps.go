@@ -3,6 +3,7 @@ package celltime
 import (
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -16,14 +17,24 @@ func (c *Clock) AddHeldStep(node topology.NodeID, step time.Duration) {
 	}
 }
 
-// getPeersHeldStep returns the greatest step that a peer holds, or zero if most of the cell's clocks are known to hold none.
+// isStepHeldByPeer reports whether reading is the cell's time plus a step that a peer holds.
+func (c *Clock) isStepHeldByPeer(reading hlc.Timestamp) bool {
+	for _, peer := range c.peers {
+		if c.monotonic < peer.heldStepExpiresAt && c.bounds.getDistance(reading.Add(-peer.heldStep)) <= maxClockSkew {
+			return true
+		}
+	}
+	return false
+}
+
+// getPeersHeldStep returns the greatest step forward that a peer holds, or zero if most of the cell's clocks are known to hold none.
 func (c *Clock) getPeersHeldStep() (step time.Duration) {
 	unsteppedCount := 0
 	if c.GetHeldStep() <= 0 {
 		unsteppedCount++
 	}
 	for _, peer := range c.peers {
-		if c.monotonic < peer.heldStepExpiresAt {
+		if c.monotonic < peer.heldStepExpiresAt && peer.heldStep > 0 {
 			step = max(step, peer.heldStep)
 		} else if peer.bounds != unbounded {
 			unsteppedCount++

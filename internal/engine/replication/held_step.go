@@ -6,7 +6,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
-// heldStepReport carries the step forward that a node's clock holds to a peer of the cell, whose own clock may have missed it.
+// heldStepReport carries the step that a node's clock holds to a peer of the cell, whose own clock may have missed it.
 type heldStepReport time.Duration
 
 func (r heldStepReport) appendTo(buffer []byte) []byte {
@@ -18,7 +18,7 @@ func (r heldStepReport) deliver(host *Host, from *peer) {
 }
 
 func (h *Host) reportHeldStep(to *peer) {
-	if step := h.clock.GetHeldStep(); step > 0 && h.protocol.reportsHeldStep {
+	if step := h.clock.GetHeldStep(); step != 0 && h.protocol.reportsHeldStep {
 		to.sendLater(heldStepReport(step))
 	}
 }

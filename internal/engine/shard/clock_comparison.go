@@ -33,15 +33,13 @@ func (e *comparedCells) getRegionsWithOtherCells() (regions topology.RegionSet) 
 	return regions
 }
 
-func (e *comparedCells) HasOtherCells() bool { return e.getRegionsWithOtherCells() != 0 }
-
 // GetComparedRegions prefers other regions, because the cells of one may share a time server.
 func (e *comparedCells) GetComparedRegions() topology.RegionSet {
-	reachable := e.getRegionsWithOtherCells() &^ e.node.Unreachable
-	if others := reachable &^ topology.RegionSet(0).With(e.node.Region); others != 0 {
+	regions := e.getRegionsWithOtherCells()
+	if others := regions &^ topology.RegionSet(0).With(e.node.Region); others != 0 {
 		return others
 	}
-	return reachable
+	return regions
 }
 
 // RequestClockReport uses the next ping to another region. In the node's own it asks the other cells and their nodes in rotation.

@@ -1,0 +1,10 @@
+# fixes14d-2: a rolling restart accepted a held wrong step of under 4 minutes
+
+- **Found by** a tester, a model, on real processes.
+- **Symptom.** A cell held a wrong step of 120 s. After its nodes had restarted in turn, it sold a drop up to 76 s early.
+- **Cause.** A new process continued its cell's time only if its clock was over 4 minutes from it. Version 5 holds smaller steps without limit too, and the fix of [fixes13a-1](fixes13a-1-restarted-nodes-adopt-a-wrong-time.md) removed the correction that had covered them.
+- **Fix.** From cluster version 5, a new process whose clock is off by a step that a peer reports as held continues from its accurate interval's lower bound, and holds the step too. Peers now report steps back as well, and a report counts until 2 s after the first accurate round. Only the own cell's clocks make that interval, so no other region moves it.
+- **Built and undone.** Adopting the cell's time at any difference of over 500 ms also changed the start of a single wrong clock, which two tests of `clock_delay_test.go` specify. The next version undid a `clock accept` just after a start, which `TestLedgerRecordsClockStepsButNoDowntime` showed, so a process that has held or accepted a step ignores the reports.
+- **Tests.** `TestRollingRestartKeepsAShortStepHeld`, for steps in both directions; `cut_region_follows_wrong_step.py --one-cell --rolling-restart`.
+- **Cost.** A node that holds a step back reports it to its peers. A restart renews the minute for which that node holds a right step.
+- **Limit.** A node that restarts while it hears only one peer of two has no accurate interval, and keeps its own clock. If most of a cell starts that way, it is [U21](U21-wrong-date-under-four-minutes.md).
