@@ -70,6 +70,8 @@ type Service struct {
 	rejoining                          rejoiningRegions
 	watches                            watchHub
 	readDropForNode, readDropForRegion func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse
+	// peerObservations has an element for each running observePeerIndex.
+	peerObservations chan struct{}
 	// dropRelay is nil before Start.
 	dropRelay  atomic.Pointer[dropRelay]
 	queryCount atomic.Uint64
@@ -83,7 +85,7 @@ type Service struct {
 
 // New returns an empty Service. It uses backend only after Start and in queries.
 func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service {
-	s := &Service{backend: backend, logger: logger, publishers: map[topology.ShardID]*publisher{}}
+	s := &Service{backend: backend, logger: logger, publishers: map[topology.ShardID]*publisher{}, peerObservations: make(chan struct{}, maxPeerObservationCount)}
 	s.role.Store(&role{})
 	s.partitionCopies.Store(new([]*indexCopy))
 	s.searchSlots.taken, s.searchSlots.queues = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4)), map[slotCaller]*slotQueue{}

@@ -12,6 +12,10 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
+// maxPeerObservationCount bounds the running relays of watches. The scheduler admits thousands of remote reads at once, since
+// they wait for the WAN, but during a cut each becomes a call within the region.
+const maxPeerObservationCount = 256
+
 // observePeerIndex returns an index node's observation of a listing whose owner's read has ended
 // in failure. It returns nil if the node has a whole index itself, or no peer has the listing.
 func (s *Service) observePeerIndex(target watchTarget, failure *sunreachv1.Error) *observation {
@@ -20,6 +24,8 @@ func (s *Service) observePeerIndex(target watchTarget, failure *sunreachv1.Error
 	if target.isDrop || code != command.CodeRegionUnreachable && code != command.CodeUnavailable || !relaysWatches(current.world) || s.isIndexComplete() || s.backend.IsIsolated() {
 		return nil
 	}
+	s.peerObservations <- struct{}{}
+	defer func() { <-s.peerObservations }()
 	frame := invokePeers[grpccodec.Frame](context.Background(), current, methodObserveListing, &grpccodec.Frame{Data: binary.AppendUvarint(nil, target.id)})
 	if frame == nil || len(frame.Data) == 0 {
 		return nil

@@ -1,0 +1,6 @@
+# fixes15b-1: during a cut, idle watches of remote listings delayed local writes
+
+- **Found by** a tester, a model, of [the fix that caused it](fixes14a-2-idle-watches-delay-shared-reads.md). Beside 8,000 such watches on a node with two processors and no index, mints had a p99 of 312 to 519 ms, against 70 on c57a456f.
+- **Cause.** The pool of remote reads is large because they wait for the WAN. During a cut they fail at once, and each becomes a call to an index node, so thousands of those ran together.
+- **Fix.** At most 256 such calls run, about as many as the pool admitted before.
+- **Test.** `TestRelaysOfWatchesAreBounded`.
