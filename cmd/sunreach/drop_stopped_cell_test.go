@@ -25,18 +25,18 @@ func TestDropsOutliveTheCellOfTheirCreatorAndBucket(t *testing.T) {
 		buyer.Account++
 	}
 	player := world.Regions.FormatPlayer(buyer)
-	sunreach.runCommand("player grant " + player + " gold=21")
+	sunreach.runCommand("player grant " + player + " gold=7")
 	// Successive drops have their buckets on successive shards.
+	const maxBuyerCount = 30
 	dropsByBucket := map[uint32]uint64{}
 	for range 2 {
-		created := sunreach.readDrop(game, "drop create sunblade --stock 1 --price 7")
+		created := sunreach.readDrop(game, fmt.Sprintf("drop create sunblade --stock %d --price 7", 1+maxBuyerCount))
 		dropsByBucket[created.GetBuckets()[0].GetShard()] = created.GetDropId()
 	}
 	for _, member := range stopped.Nodes {
 		requireNoError(t, running.Kill(member.ID))
 	}
 
-	// This takes at least creatorTimeout, by which the buyer's shard has noticed the stop.
 	added := sunreach.readField("drop create sunblade --stock 1 --price 7", "id")
 	if !strings.Contains(sunreach.runCommand("drop list"), added) {
 		t.Errorf("drop list lacks drop_id=%s", added)
@@ -51,9 +51,18 @@ func TestDropsOutliveTheCellOfTheirCreatorAndBucket(t *testing.T) {
 	if view, err := sunreachv1.NewEconomyServiceClient(connection).GetDrop(t.Context(), &sunreachv1.GetDropRequest{DropId: dropsByBucket[1], AllowStale: true}); err == nil {
 		t.Errorf("get_drop with allow_stale returned {%v} without the creator, expected an error", view)
 	}
-	response, err := sunreachv1.NewEconomyServiceClient(connection).Write(t.Context(), &sunreachv1.WriteRequest{
-		Player: player, IdempotencyKey: "purchase", Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: dropsByBucket[0]}},
-	})
+	// Each leader of the buyers' shard has to notice the stop. TestStoppedBucketCausesRefusalsAndSellsItsShareLater checks how soon.
+	response := &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_PENDING}
+	for buyerCount := 0; buyerCount < maxBuyerCount && response.GetOutcome() == sunreachv1.Outcome_OUTCOME_PENDING; buyerCount++ {
+		for buyer.Account++; world.GetShardMap().GetPlayerShard(buyer) == 0; {
+			buyer.Account++
+		}
+		player = world.Regions.FormatPlayer(buyer)
+		game.requireWrite("", player, "mint {reason: 'quest' amounts {asset: 'gold' quantity: 14}}")
+		response, err = sunreachv1.NewEconomyServiceClient(connection).Write(t.Context(), &sunreachv1.WriteRequest{
+			Player: player, IdempotencyKey: "purchase", Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: dropsByBucket[0]}},
+		})
+	}
 	if response.GetOutcome() != sunreachv1.Outcome_OUTCOME_REFUSED {
 		t.Errorf("buy_drop from the stopped bucket has response {%v} and error=%v, expected a refusal", response, err)
 	}

@@ -725,3 +725,5 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes15a-5: while a cell is down, the previous location stays named (open)](fixes15a-5-down-cell-keeps-record.md)
 - [fixes14d-1: a region followed a held wrong step during a short cut](fixes14d-1-cut-region-follows-a-held-step.md)
 - [fixes14d-2: a rolling restart accepted a held wrong step of under 4 minutes](fixes14d-2-rolling-restart-accepts-a-held-step.md)
+- [fixes15b-1: during a cut, idle watches of remote listings delayed local writes](fixes15b-1-watches-delay-writes-during-a-cut.md)
+- [Two tests failed on a loaded machine](two-tests-depend-on-the-load.md)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,20 +87,31 @@ func TestExcludedListingsAreNotVisited(t *testing.T) {
 func TestSlowSearchesCannotStarveFeed(t *testing.T) {
 	const groupCount = 60
 	m := createMarket(t, groupCount*groupItemCount, 100, 1)
-	searchCount := 0
+	var searchEndedAt atomic.Pointer[time.Time]
+	// A search ends once the writer has awaited it for maxLockExtension, however late the writer runs.
+	finishSearch := func() {
+		for ; m.index.lock.mutex.TryRLock(); time.Sleep(time.Millisecond) {
+			m.index.lock.mutex.RUnlock()
+		}
+		time.Sleep(maxLockExtension)
+		searchEndedAt.Store(new(time.Now()))
+		m.index.lock.unlockForReader()
+	}
 	failures := m.index.ApplyChanges(func(yield func(topology.ShardID, []byte) bool) {
 		for index, listing := range m.listings {
 			if index%groupItemCount == 0 && m.index.lock.mutex.TryRLock() {
-				searchCount++
-				time.AfterFunc(2*maxLockExtension, m.index.lock.unlockForReader)
+				if endedAt := searchEndedAt.Load(); endedAt != nil && time.Since(*endedAt) < maxLockExtension {
+					t.Errorf("the writer has released the lock %v after a slow search, expected at least %v", time.Since(*endedAt), maxLockExtension)
+				}
+				go finishSearch()
 			}
 			if !yield(topology.GetObjectCreator(listing.ID), AppendRemoval(nil, listing.ID, 0)) {
 				return
 			}
 		}
 	})
-	if len(failures) > 0 || m.index.CountListings() != 0 || searchCount > groupCount*3/4 {
-		t.Errorf("%d groups of changes waited for %d searches, and left %d listings and failures=%v", groupCount, searchCount, m.index.CountListings(), failures)
+	if len(failures) > 0 || m.index.CountListings() != 0 || searchEndedAt.Load() == nil {
+		t.Errorf("%d groups of changes followed a search that ended at %v, and left %d listings and failures=%v", groupCount, searchEndedAt.Load(), m.index.CountListings(), failures)
 	}
 }
 
