@@ -3,4 +3,5 @@
 - **Found by** a tester, a model, of [the fix that caused it](fixes14a-2-idle-watches-delay-shared-reads.md). Beside 8,000 such watches on a node with two processors and no index, mints had a p99 of 312 to 519 ms, against 70 on c57a456f.
 - **Cause.** The pool of remote reads is large because they wait for the WAN. During a cut they fail at once, and each becomes a call to an index node, so thousands of those ran together.
 - **Fix.** At most 256 such calls run, about as many as the pool admitted before.
+- **fixes16b-1.** Another tester cut the node's cell off, and watches waited 14 s, because each queued call still asked the peers of its arrival. It now takes the current ones after its wait, which leaves 6 s against 3 on c57a456f. The wait has no timeout yet.
 - **Test.** `TestRelaysOfWatchesAreBounded`.

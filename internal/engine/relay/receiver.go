@@ -74,8 +74,8 @@ type Receiver struct {
 	unpausedSources, moveSources []topology.ShardID
 	// moveSizeBytes have passed as those of moveSources during this pause.
 	moveSizeBytes int
-	unreported                   []*inboundChannel
-	congestion                   admission.Congestion
+	unreported    []*inboundChannel
+	congestion    admission.Congestion
 }
 
 // NewReceiver returns a Receiver that continues from inbox's high-water marks.

@@ -26,7 +26,8 @@ func (s *Service) observePeerIndex(target watchTarget, failure *sunreachv1.Error
 	}
 	s.peerObservations <- struct{}{}
 	defer func() { <-s.peerObservations }()
-	frame := invokePeers[grpccodec.Frame](context.Background(), current, methodObserveListing, &grpccodec.Frame{Data: binary.AppendUvarint(nil, target.id)})
+	// The role may have got a substitute during the wait.
+	frame := invokePeers[grpccodec.Frame](context.Background(), s.role.Load(), methodObserveListing, &grpccodec.Frame{Data: binary.AppendUvarint(nil, target.id)})
 	if frame == nil || len(frame.Data) == 0 {
 		return nil
 	}

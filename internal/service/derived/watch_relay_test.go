@@ -28,7 +28,7 @@ func TestRelaysOfWatchesAreBounded(t *testing.T) {
 		service.role.Store(current)
 		var relays sync.WaitGroup
 		var endedCount atomic.Int64
-		for range 2 * maxPeerObservationCount {
+		for range 3 * maxPeerObservationCount {
 			relays.Go(func() {
 				service.observePeerIndex(watchTarget{id: 1}, &sunreachv1.Error{Code: "region_unreachable"})
 				endedCount.Add(1)
@@ -36,6 +36,11 @@ func TestRelaysOfWatchesAreBounded(t *testing.T) {
 		}
 		if time.Sleep(relayTimeout + time.Millisecond); endedCount.Load() != maxPeerObservationCount {
 			t.Errorf("%d relays have timed out together, expected %d", endedCount.Load(), maxPeerObservationCount)
+		}
+		// The last third is still waiting, and must use this role, whose calls fail at once.
+		service.role.Store(&role{world: current.world})
+		if time.Sleep(relayTimeout); endedCount.Load() != 3*maxPeerObservationCount {
+			t.Errorf("%d relays have ended after a change of the peers, expected all %d", endedCount.Load(), 3*maxPeerObservationCount)
 		}
 		relays.Wait()
 	})
