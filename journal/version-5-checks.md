@@ -45,7 +45,8 @@ Three testers of 8d1f961e made 17 finds, of which one was a regression. A soak o
 The testers of the following fixes again found mostly regressions. The worst was [a mint that executed twice](bugs/fixes13a-5-key-executes-twice-after-a-move.md), caused by a rule that only avoided a refusal.
 Three rules about clocks were undone for that reason. A change that admits a request which was refused before needs a search for everything that relied on the refusal.
 
-`launch-day-cell` with 4M accounts on a quiet machine of 32 cores, alternating, had worst bystander p99s of 49, 63 and 48 ms at 8d1f961e, and 49, 49 and 49 at 75ce8f49. All six runs were valid and had no violation.
+`launch-day-cell` with 4M accounts on a quiet machine of 32 cores, alternating, had worst bystander p99s of 49, 63 and 48 ms at 8d1f961e, and 49, 49 and 49 at 75ce8f49. A second series had 199, 58 and 48 at 8d1f961e, and 205, 49 and 79 at 3b3a73b3; the host withheld 60 to 90 CPU-seconds in its first pair.
+The nodes used 11.0 to 11.7 cores there, against 10.6 to 10.8. All twelve runs were valid and had no violation.
 
 ## Leads
 

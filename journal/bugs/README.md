@@ -727,3 +727,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes14d-2: a rolling restart accepted a held wrong step of under 4 minutes](fixes14d-2-rolling-restart-accepts-a-held-step.md)
 - [fixes15b-1: during a cut, idle watches of remote listings delayed local writes](fixes15b-1-watches-delay-writes-during-a-cut.md)
 - [Two tests failed on a loaded machine](two-tests-depend-on-the-load.md)
+- [fixes16a-2 and fixes16a-3: a steady job loses calls beside an outage, or after a pause (open)](fixes16a-2-steady-job-beside-an-outage.md)

@@ -8,3 +8,5 @@
 - **Tests.** `TestRollingRestartKeepsAShortStepHeld`, for steps in both directions; `cut_region_follows_wrong_step.py --one-cell --rolling-restart`.
 - **Cost.** A node that holds a step back reports it to its peers. A restart renews the minute for which that node holds a right step.
 - **Limit.** A node that restarts while it hears only one peer of two has no accurate interval, and keeps its own clock. If most of a cell starts that way, it is [U21](U21-wrong-date-under-four-minutes.md).
+
+**fixes16a-4 (open, under U21).** A tester, a model, stepped the three clocks by 120, 121 and 122 s and restarted the nodes 6 s apart, and a drop sold 52 s early. `isStepHeldByPeer` needs a peer's step to match the node's own. It has no test of its own.

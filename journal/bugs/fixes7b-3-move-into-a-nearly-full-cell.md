@@ -18,3 +18,4 @@ A move still waited for space before version 5, and if the disks filled after it
   Moves now release at most 1 MiB during one pause of a leader (`TestMoveReleasesABoundedPartOfAPausedLane`). **A move behind more still waits for space:** `TestMoveBehindABacklogIntoACellWithNearlyFullDisksEnds` is the expected failure.
 - **Rejected without a build.** Sending the inventory in the market lane changes the lane of a move that spans the finalization, and with it the order. Looking for a move's messages in the waiting batches misses those behind a full window.
 - **Test.** `TestUnannouncedMoveIntoACellWithNearlyFullDisksEnds`.
+- **fixes16a-1 (open).** Inventories count against that 1 MiB too, so a tester, a model, stranded a player of 1.5 MB and the next one without any transfer. Left to try: counting only other messages.
