@@ -1096,7 +1096,7 @@ type WriteResponse struct {
 	Shortfall int64 `protobuf:"varint,16,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
 	// For reverse_receipt: nobody had redeemed the receipt, so nothing was taken. Now nobody can.
 	Unredeemed bool `protobuf:"varint,17,opt,name=unredeemed,proto3" json:"unredeemed,omitempty"`
-	// For mint: the run_id of the attempt that executed it.
+	// For mint, claw_back and freeze_player: the run_id of the attempt that executed it.
 	RunId         uint32 `protobuf:"varint,510,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3075,8 +3075,10 @@ type ClawBack struct {
 	// Required.
 	ShortfallPolicy ShortfallPolicy `protobuf:"varint,2,opt,name=shortfall_policy,json=shortfallPolicy,proto3,enum=sunreach.v1.ShortfallPolicy" json:"shortfall_policy,omitempty"`
 	Reason          string          `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Optional; see Mint.run_id.
+	RunId         uint32 `protobuf:"varint,510,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClawBack) Reset() {
@@ -3128,6 +3130,13 @@ func (x *ClawBack) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *ClawBack) GetRunId() uint32 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
 }
 
 // CreateDrop offers a limited number of copies of a unique item type in every
@@ -3500,8 +3509,10 @@ func (x *ControlDrop) GetOpensAt() int64 {
 // FreezePlayer stops or allows the writes of the request's player, and the
 // settlement of that player's escrow on every shard.
 type FreezePlayer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Frozen        bool                   `protobuf:"varint,1,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Frozen bool                   `protobuf:"varint,1,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// Optional; see Mint.run_id.
+	RunId         uint32 `protobuf:"varint,510,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3541,6 +3552,13 @@ func (x *FreezePlayer) GetFrozen() bool {
 		return x.Frozen
 	}
 	return false
+}
+
+func (x *FreezePlayer) GetRunId() uint32 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
 }
 
 // RemoveListing cancels any player's listing and refunds its bidder.
@@ -4032,11 +4050,12 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
 	"receipt_id\x18\x01 \x01(\tR\treceiptId\x12G\n" +
 	"\x10shortfall_policy\x18\x02 \x01(\x0e2\x1c.sunreach.v1.ShortfallPolicyR\x0fshortfallPolicy\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x9a\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xb2\x01\n" +
 	"\bClawBack\x12-\n" +
 	"\aamounts\x18\x01 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\x12G\n" +
 	"\x10shortfall_policy\x18\x02 \x01(\x0e2\x1c.sunreach.v1.ShortfallPolicyR\x0fshortfallPolicy\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xb9\x05\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06run_id\x18\xfe\x03 \x01(\rR\x05runId\"\xb9\x05\n" +
 	"\n" +
 	"CreateDrop\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\tR\x04item\x12\x1a\n" +
@@ -4069,9 +4088,10 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\vControlDrop\x12\x17\n" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12/\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x17.sunreach.v1.DropActionR\x06action\x12\x19\n" +
-	"\bopens_at\x18\x03 \x01(\x03R\aopensAt\"&\n" +
+	"\bopens_at\x18\x03 \x01(\x03R\aopensAt\">\n" +
 	"\fFreezePlayer\x12\x16\n" +
-	"\x06frozen\x18\x01 \x01(\bR\x06frozen\".\n" +
+	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x16\n" +
+	"\x06run_id\x18\xfe\x03 \x01(\rR\x05runId\".\n" +
 	"\rRemoveListing\x12\x1d\n" +
 	"\n" +
 	"listing_id\x18\x01 \x01(\x04R\tlistingId\"m\n" +

@@ -126,7 +126,7 @@ type Command struct {
 	// IsDatedByOtherCell says that ReceivedAt has not been compared with the time of the player's cell.
 	// From format.Version4 it says that ReceivedAt is only a lower bound, because the node was unsure of the time.
 	IsDatedByOtherCell bool
-	// RunID is zero, or identifies the sender of a mint, whose result repeats it. It is outside the fingerprint.
+	// RunID is zero, or identifies the sender of a mint, claw-back or freeze, whose result repeats it. It is outside the fingerprint.
 	RunID uint32
 	// NotAfter is zero, or the last timestamp at which this attempt may execute. It is outside the fingerprint.
 	NotAfter hlc.Timestamp

@@ -102,18 +102,34 @@ func selectIf[T uint64 | int64](condition bool, value T) T {
 
 // GetSerial returns the serial of a ResultGoods, ResultExchange or ResultShortfall.
 func (r *Result) GetSerial() uint64 {
-	return selectIf(r.hasKind(ResultGoods) || r.hasKind(ResultExchange) || r.hasKind(ResultShortfall), r.Reference)
+	return selectIf(r.hasKind(ResultGoods) || r.hasKind(ResultExchange) || r.hasKind(ResultShortfall) && r.Operation != OperationClawBack, r.Reference)
 }
 
 // GetItemVersion returns the version of a ResultExchange.
 func (r *Result) GetItemVersion() uint64 { return selectIf(r.hasKind(ResultExchange), uint64(r.Value)) }
 
-// SetRunID records Command.RunID in the result of a mint, which has no price.
-func (r *Result) SetRunID(runID uint32) { r.Value = int64(runID) }
+// SetRunID records the Command.RunID of operation in a field that its result with CodeOK does not use:
+// a mint and a freeze have no price, and a claw-back has no serial.
+func (r *Result) SetRunID(operation Operation, runID uint32) {
+	switch {
+	case r.Code != CodeOK:
+	case operation == OperationClawBack:
+		r.Reference = uint64(runID)
+	case hasRunIDInValue(operation):
+		r.Value = int64(runID)
+	}
+}
+
+func hasRunIDInValue(operation Operation) bool {
+	return operation == OperationMint || operation == OperationFreezePlayer
+}
 
 // GetRunID reverses SetRunID.
 func (r *Result) GetRunID() uint32 {
-	return uint32(selectIf(r.Operation == OperationMint && r.Code == CodeOK, r.Value))
+	if r.Operation == OperationClawBack {
+		return uint32(selectIf(r.Code == CodeOK, r.Reference))
+	}
+	return uint32(selectIf(r.Code == CodeOK && hasRunIDInValue(r.Operation), r.Value))
 }
 
 // GetRejectedSerial reverses NewItemResult.
@@ -123,7 +139,7 @@ func (r *Result) GetRejectedSerial() uint64 {
 
 // GetPrice returns the price of a ResultGoods or ResultOrder.
 func (r *Result) GetPrice() int64 {
-	return selectIf(r.hasKind(ResultGoods) && r.Operation != OperationMint || r.hasKind(ResultOrder), r.Value)
+	return selectIf(r.hasKind(ResultGoods) && !hasRunIDInValue(r.Operation) || r.hasKind(ResultOrder), r.Value)
 }
 
 // GetCreatedID returns the ID of a ResultListing, ResultObject or ResultOrder.

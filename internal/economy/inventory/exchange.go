@@ -8,8 +8,8 @@ import (
 
 func (r *Rules) executeExchange(request *command.Command, owner *holdings.Player) command.Result {
 	result := r.exchangeAmounts(request, owner, 0)
-	if request.RunID != 0 && request.Operation == command.OperationMint && result.Code == command.CodeOK {
-		result.SetRunID(request.RunID)
+	if request.RunID != 0 {
+		result.SetRunID(request.Operation, request.RunID)
 	}
 	return result
 }

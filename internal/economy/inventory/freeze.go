@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/holds"
 	"github.com/sulvane/sunreach/internal/economy/message"
 )
 
@@ -20,10 +22,20 @@ func (r *Rules) reserveFreeze(request *command.Command, owner *holdings.Player) 
 		r.Holdings.LogOperatorAction(request, owner, 0, parameters)
 	} else {
 		result = r.Holds.Broadcast(request, owner, 0, parameters, message.EncodeFreeze(request.Player, request.IsEnabled))
+		if request.RunID != 0 {
+			r.Holds.SetDetails(binary.AppendUvarint(nil, uint64(request.RunID)))
+		}
 	}
 	r.Holdings.RecordFreezeChange(request.Player, request.IsEnabled)
 	owner.Value.IsFrozen = request.IsEnabled
 	return result
+}
+
+// settleFreeze gives the result the RunID that the details of hold have, if any.
+func (r *Rules) settleFreeze(hold *holds.Hold, settlement *message.Settlement) {
+	runID, _ := binary.Uvarint(r.Holds.GetAnnotation(hold.Key).Details)
+	settlement.Result.SetRunID(hold.Value.Operation, uint32(runID))
+	r.Holds.SettleBroadcast(hold, settlement)
 }
 
 // BroadcastFreezes tells other shards of this shard's frozen players, which format.Version1 has not done.

@@ -37,7 +37,7 @@ func (r *Rules) ListHandlers() module.Handlers {
 		command.OperationCreatePlayer:      {Execute: r.executeCreatePlayer},
 		command.OperationClaimDeliveries:   {Execute: r.executeClaimDeliveries},
 		command.OperationAcquireLease:      {Execute: r.executeAcquireLease},
-		command.OperationFreezePlayer:      {Reserve: r.reserveFreeze, Settle: r.Holds.SettleBroadcast},
+		command.OperationFreezePlayer:      {Reserve: r.reserveFreeze, Settle: r.settleFreeze},
 		command.OperationDiscardDeliveries: {Execute: r.executeDiscardDeliveries},
 		command.OperationAbandonKey:        {Execute: executeAbandonKey},
 	}, Settings: map[message.SettingKind]func([]byte) error{message.SettingFreeze: r.applyFreeze}, SendSettings: r.sendFreezes}

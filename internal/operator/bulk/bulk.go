@@ -89,7 +89,7 @@ type Job struct {
 	// GetClient returns the client of a player's home region. It is called concurrently.
 	GetClient func(topology.RegionID) (Client, error)
 
-	// runID is the run_id of this run's grants.
+	// runID is the run_id of this run's writes.
 	runID uint32
 	// movedPlayers has the current IDs of the moved players that this run has reached. A file can name several IDs of one.
 	movedPlayers *sync.Map
@@ -149,10 +149,10 @@ func (j *Job) buildWrite(player importer.Player) *sunreachv1.WriteRequest {
 	case ActionGrant:
 		request.Operation = &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Amounts: player.Amounts, Reason: j.Reason, RunId: j.runID}}
 	case ActionClawBack:
-		request.Operation = &sunreachv1.WriteRequest_ClawBack{ClawBack: &sunreachv1.ClawBack{Amounts: player.Amounts, Reason: j.Reason, ShortfallPolicy: j.Shortfall}}
+		request.Operation = &sunreachv1.WriteRequest_ClawBack{ClawBack: &sunreachv1.ClawBack{Amounts: player.Amounts, Reason: j.Reason, ShortfallPolicy: j.Shortfall, RunId: j.runID}}
 	case ActionFreeze, ActionUnfreeze:
 		request.ExternalReference += " " + j.Reason // A freeze has no field for it.
-		request.Operation = &sunreachv1.WriteRequest_FreezePlayer{FreezePlayer: &sunreachv1.FreezePlayer{Frozen: j.Action == ActionFreeze}}
+		request.Operation = &sunreachv1.WriteRequest_FreezePlayer{FreezePlayer: &sunreachv1.FreezePlayer{Frozen: j.Action == ActionFreeze, RunId: j.runID}}
 	}
 	return request
 }

@@ -3,7 +3,6 @@ package bulk
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/operator/importer"
 )
@@ -79,7 +77,7 @@ type overlappingRunClient struct {
 }
 
 func (c *overlappingRunClient) Write(_ context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
-	c.firstRunID = cmp.Or(c.firstRunID, request.GetMint().GetRunId())
+	c.firstRunID = cmp.Or(c.firstRunID, request.GetMint().GetRunId(), request.GetClawBack().GetRunId(), request.GetFreezePlayer().GetRunId())
 	return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK, RunId: c.firstRunID}, nil
 }
 
@@ -102,20 +100,10 @@ func runOverlappingJobs(t *testing.T, action Action) (statuses []Status) {
 	return statuses
 }
 
-func TestOnlyOneOfOverlappingGrantsReportsDone(t *testing.T) {
-	if statuses, expected := runOverlappingJobs(t, ActionGrant), []Status{StatusDone, StatusDoneEarlier}; !reflect.DeepEqual(statuses, expected) {
-		t.Errorf("statuses=%q, expected %q", statuses, expected)
+func TestOnlyOneOfOverlappingRunsReportsDone(t *testing.T) {
+	for _, action := range []Action{ActionGrant, ActionClawBack, ActionFreeze, ActionUnfreeze} {
+		if statuses, expected := runOverlappingJobs(t, action), []Status{StatusDone, StatusDoneEarlier}; !reflect.DeepEqual(statuses, expected) {
+			t.Errorf("action=%s: statuses=%q, expected %q", action, statuses, expected)
+		}
 	}
-}
-
-func TestOnlyOneOfOverlappingClawBacksReportsDone(t *testing.T) {
-	statuses := runOverlappingJobs(t, ActionClawBack)
-	if statuses[0] != StatusDone {
-		t.Fatalf("statuses=%q, expected %q first", statuses, StatusDone)
-	}
-	var failure error
-	if statuses[1] != StatusDoneEarlier {
-		failure = fmt.Errorf("statuses=%q, expected %q second", statuses, StatusDoneEarlier)
-	}
-	expectedfailure.Require(t, "fixes13b-3", failure)
 }

@@ -38,6 +38,7 @@ func (t *Translator) translatePaymentOperation(request *sunreachv1.WriteRequest)
 		c := t.beginOperation(command.OperationClawBack)
 		t.addAmounts("amounts", operation.ClawBack.GetAmounts(), directionDebit, 1)
 		c.Shortfall, c.Reason = t.translateShortfallPolicy(operation.ClawBack.GetShortfallPolicy()), t.copyReason(operation.ClawBack.GetReason())
+		c.SetRunID(operation.ClawBack.GetRunId(), t.Version)
 	default:
 		return false
 	}

@@ -228,6 +228,7 @@ func (t *Translator) translateOperatorOperation(request *sunreachv1.WriteRequest
 		t.translateControlDrop(operation.ControlDrop)
 	case *sunreachv1.WriteRequest_FreezePlayer:
 		t.beginOperation(command.OperationFreezePlayer).IsEnabled = operation.FreezePlayer.GetFrozen()
+		t.command.SetRunID(operation.FreezePlayer.GetRunId(), t.Version)
 	case *sunreachv1.WriteRequest_RemoveListing:
 		t.beginTargetedOperation(command.OperationRemoveListing, "listing_id", operation.RemoveListing.GetListingId())
 	case *sunreachv1.WriteRequest_SetSwitch:

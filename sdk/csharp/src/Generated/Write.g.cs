@@ -272,7 +272,7 @@ namespace Sunreach.V1
         public long Shortfall { get; set; }
         /// <summary>For reverse_receipt: nobody had redeemed the receipt, so nothing was taken. Now nobody can.</summary>
         public bool Unredeemed { get; set; }
-        /// <summary>For mint: the run_id of the attempt that executed it.</summary>
+        /// <summary>For mint, claw_back and freeze_player: the run_id of the attempt that executed it.</summary>
         public uint RunId { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
@@ -1147,6 +1147,8 @@ namespace Sunreach.V1
         /// <summary>Required.</summary>
         public ShortfallPolicy ShortfallPolicy { get; set; }
         public string Reason { get; set; } = "";
+        /// <summary>Optional; see Mint.run_id.</summary>
+        public uint RunId { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static ClawBack Parse(string json) => Codecs.ClawBack.Decode(JsonParser.ParseObject(json));
@@ -1156,6 +1158,7 @@ namespace Sunreach.V1
             json.SetList("amounts", Codecs.Amount, Amounts);
             json.Set("shortfall_policy", Codecs.ShortfallPolicy, ShortfallPolicy);
             json.Set("reason", Codecs.String, Reason);
+            json.Set("run_id", Codecs.UInt32, RunId);
         }
 
         internal override void ReadField(string name, object value)
@@ -1165,6 +1168,7 @@ namespace Sunreach.V1
                 case "amounts": Amounts = Codecs.Amount.DecodeList(value); break;
                 case "shortfall_policy": ShortfallPolicy = Codecs.ShortfallPolicy.Decode(value); break;
                 case "reason": Reason = Codecs.String.Decode(value); break;
+                case "run_id": RunId = Codecs.UInt32.Decode(value); break;
             }
         }
     }
@@ -1338,6 +1342,8 @@ namespace Sunreach.V1
     public sealed class FreezePlayer : Message
     {
         public bool Frozen { get; set; }
+        /// <summary>Optional; see Mint.run_id.</summary>
+        public uint RunId { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static FreezePlayer Parse(string json) => Codecs.FreezePlayer.Decode(JsonParser.ParseObject(json));
@@ -1345,6 +1351,7 @@ namespace Sunreach.V1
         internal override void WriteFields(JsonObject json)
         {
             json.Set("frozen", Codecs.Boolean, Frozen);
+            json.Set("run_id", Codecs.UInt32, RunId);
         }
 
         internal override void ReadField(string name, object value)
@@ -1352,6 +1359,7 @@ namespace Sunreach.V1
             switch (name)
             {
                 case "frozen": Frozen = Codecs.Boolean.Decode(value); break;
+                case "run_id": RunId = Codecs.UInt32.Decode(value); break;
             }
         }
     }
