@@ -98,13 +98,14 @@ func Create(ctx context.Context, client *admin.Client, world *topology.World, di
 	if err := world.GetClusterVersion().CheckServing(); err != nil {
 		return nil, fmt.Errorf("%w; until then, take backups with the binary that the nodes run", err)
 	}
-	return createAtomically(directory, world, func(partial string) (Manifest, error) {
-		return writeContents(ctx, client, world, partial, base, reportShard)
+	return createAtomically(directory, func(partial string) (Manifest, *topology.World, error) {
+		manifest, err := writeContents(ctx, client, world, partial, base, reportShard)
+		return manifest, world, err
 	})
 }
 
 // createAtomically creates directory from what write has put into partial.
-func createAtomically(directory string, world *topology.World, write func(partial string) (Manifest, error)) (*Backup, error) {
+func createAtomically(directory string, write func(partial string) (Manifest, *topology.World, error)) (*Backup, error) {
 	directory = filepath.Clean(directory)
 	if _, err := os.Lstat(directory); err == nil {
 		return nil, fmt.Errorf("directory %q exists; a backup needs a new directory", directory)
@@ -118,7 +119,7 @@ func createAtomically(directory string, world *topology.World, write func(partia
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := write(partial)
+	manifest, world, err := write(partial)
 	if err == nil {
 		err = durable.Rename(partial, directory)
 	}

@@ -67,11 +67,10 @@ func CreateFromArchive(ctx context.Context, source *archive.Archive, timestamp h
 			archive.FormatTime(timestamp), formatEarliestShard(world, cut), archive.FormatTime(cut.Timestamp))
 	}
 	writer := &cutWriter{source: source, cut: cut, world: world, warn: warn}
-	created, err := createAtomically(directory, world, func(partial string) (Manifest, error) { return writer.writeCut(ctx, partial) })
-	if err == nil {
-		created.World = writer.world
-	}
-	return created, err
+	return createAtomically(directory, func(partial string) (Manifest, *topology.World, error) {
+		manifest, err := writer.writeCut(ctx, partial)
+		return manifest, writer.world, err
+	})
 }
 
 // formatEarliestShard returns the name of the shard whose chain ends first.
@@ -103,7 +102,7 @@ func (w *cutWriter) writeCut(ctx context.Context, directory string) (Manifest, e
 				return fmt.Errorf("shard %s: %w", w.world.Regions.FormatShard(chain.Shard), err)
 			}
 			catalogs.addState(replay.GetState())
-			channels[index] = replay.DetachChannels()
+			channels[index] = replay.GetState().DetachChannels()
 			return nil
 		})
 	}

@@ -4,7 +4,6 @@
 //	EPOCH/topology/VERSION                a topology
 //	EPOCH/retired/SETTING                 a marker for the nodes that have missed a change of the settings
 //	EPOCH/predecessors/TIME               the settings that the archive had until then
-//	EPOCH/predecessors/TIME-copied-SHARD  a marker: the restore of a shard that is down no longer needs that location
 //	EPOCH/SHARD/checkpoints/POSITION      the list of a checkpoint's chunks
 //	EPOCH/SHARD/chunks/POSITION-RANDOM    the records of a key range, which later checkpoints may share
 //	EPOCH/SHARD/progress                  the chunks of history of an unfinished checkpoint

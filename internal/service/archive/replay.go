@@ -195,6 +195,3 @@ func (r *Replay) deleteRanges(ranges kv.Ranges) error {
 
 // GetState returns the result of Run.
 func (r *Replay) GetState() *economy.State { return r.state }
-
-// DetachChannels is economy.State.DetachChannels for the result of Run.
-func (r *Replay) DetachChannels() *economy.State { return r.state.DetachChannels() }
