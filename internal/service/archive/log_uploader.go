@@ -66,8 +66,8 @@ func (u *logUploader) uploadAll(ctx context.Context) (err error) {
 	for hasMore := true; hasMore && err == nil; {
 		if cursor, isResumed := u.getCursor(); isResumed {
 			hasMore, err = u.uploadSegment(ctx, cursor)
-		} else {
-			err = u.resume(ctx)
+		} else if err = u.resume(ctx); err != nil {
+			err = errors.Join(err, u.estimateArchivedTime(ctx)) // The term's first estimate may have failed.
 		}
 	}
 	u.mutex.Lock()

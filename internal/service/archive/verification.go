@@ -72,13 +72,26 @@ func (u *logUploader) verifyChain(ctx context.Context) error {
 	return nil
 }
 
-// estimateArchivedTime sets backlogAt from the entries that the replicas have kept for the upload, which outlast an election.
+// estimateArchivedTime sets backlogAt, unless it is set, from the entries that the replicas have kept for the upload, which outlast an election.
+// Without any, the archive has nothing after the replica's stored checkpoint.
 func (u *logUploader) estimateArchivedTime(ctx context.Context) error {
+	u.mutex.Lock()
+	isEstimated := u.backlogAt != 0
+	u.mutex.Unlock()
+	if isEstimated {
+		return nil
+	}
 	start, err := u.readBacklogStart(ctx)
+	if err == nil && start.Timestamp == 0 {
+		start, _, err = u.readStoredPosition(ctx)
+	}
+	if err != nil {
+		return err
+	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.backlogAt = min(u.startedAt, start.Timestamp)
-	return err
+	return nil
 }
 
 // getRestorableTime returns the latest timestamp to which the shard is known to be restorable, or else an estimate of it.
