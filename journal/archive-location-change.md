@@ -44,7 +44,7 @@ A cell that is lost before its first checkpoint at the new location has its hist
 ## What remains
 
 If the previous location was unavailable and the operator never repeats `enable`, a restore with the earlier file cannot know of the change.
-A cell that is lost after `enable` and before its first checkpoint at the new location keeps the dependency until it is restored, like one that was down before; `status` says so.
+A cell that is lost after `enable` and before its first checkpoint at the new location keeps the dependency until it is restored or `enable` is repeated; `status` says so.
 
 ## Shards that upload no checkpoint
 
@@ -57,6 +57,26 @@ A second tester showed that a cell that is down (fixes13c-4), or restored and st
 | `enable` copies from the world's last cut on, and marks the record with the shards that are down | The copy was kept, but the marker lost data (fixes15a-1, -2) and was removed: a copy is complete only as of its time, so the record now stays until each leader has written a checkpoint. All shards are copied, because a whole restore needs each at the lost cell's last time |
 
 "Its log has not grown" is the wrong test for a shard that is down: a standby uploads its last entries 2 s after the loss. `enable` compares the shards' ends instead.
+
+## One rule for the dependency
+
+Without the marker, a cell that was down kept the previous location named for good (fixes15a-5). The marker had failed because it deleted the record, after which no restore read that location.
+
+| Option | Outcome |
+| --- | --- |
+| The marker again, written only after a complete copy | It fixes fixes15a-1, but loses the writes of fixes15a-2. Not built |
+| `enable` makes the previous location refuse uploads | A bucket has no such switch, and running nodes need it until they have the file. Not built |
+| Pruning moves to another node while the first cell is down | It covers only one of the causes. Not built |
+| The record stays, and "obsolete" is derived from it | Chosen |
+
+A predecessor is obsolete if every shard that has no copy has a leader's checkpoint before the horizon. That is pruning's rule, which passes no copies. `status`, `archive show`, both restores and `enable` all use `isObsolete`,
+which takes its time from the latest checkpoint. A copy is part of the record, names the last timestamp that it has, and is recorded only if no object was lost.
+A command that can read the predecessor ignores a copy that a later segment there has outdated.
+
+Nodes cannot make that check, so after a cell has returned with the earlier file and been lost again, only `archive show` names the location. If it is unreadable then, a restore warns instead of refusing.
+Such uploads never counted as archived: `status` reported them as lag while the cell ran.
+
+The choice of the predecessors has one rule too: the authority's file and each copy with another key, one per location.
 
 ## Checked on real processes
 

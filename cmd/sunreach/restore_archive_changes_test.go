@@ -126,6 +126,17 @@ func TestStaleCopyOfTheSettingsDoesNotHideThePreviousLocation(t *testing.T) {
 	}
 }
 
+func TestSecondCopyOfTheSettingsWithoutUploadsIsReported(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	sunreach.runCommand("init --region europe=127.0.0.1:7000,127.0.0.1:7010,127.0.0.1:7020")
+	sunreach.runCommand("archive enable " + t.TempDir())
+	requireNoError(t, os.Remove(filepath.Join(sunreach.directory, archiveSettingsPath)), os.RemoveAll(filepath.Join(sunreach.directory, defaultWorldDirectory, "nodes")))
+	if _, diagnostics, err := sunreach.tryCommand("archive enable " + t.TempDir()); err != nil || !strings.Contains(diagnostics, "only archive.last.toml names") {
+		t.Errorf("error=%v and diagnostics=%q, expected a warning about archive.last.toml", err, diagnostics)
+	}
+}
+
 func TestRestoredCellGetsItsHistoryAfterAChangeOfTheLocation(t *testing.T) {
 	t.Parallel()
 	sunreach, running := startProtectedWorld(t)

@@ -5,4 +5,4 @@
 - **Cause.** The second copy won whenever its key differed, and was saved only after the retirement.
 - **Fix.** If the two files differ in key and location, `enable` records and retires both. It saves the copy before the retirement.
 - **Test.** `TestStaleCopyOfTheSettingsDoesNotHideThePreviousLocation`. Only the tester's script covers the interruption.
-- **Cost.** A warning for one retention if the stale copy's location is gone. By reading, a stale copy still wins if `archive.toml` and all nodes' directories have been moved away, because no other file is left.
+- **Cost.** A warning for one retention if the stale copy's location is gone. If `archive.toml` and all nodes' directories have been moved away, no other file is left to refute a stale copy. `enable` then warns unless a node has uploaded to its location within 5 s (`TestSecondCopyOfTheSettingsWithoutUploadsIsReported`).

@@ -1,8 +1,8 @@
-# fixes15a-5: while a cell is down, the previous location stays named (open)
+# fixes15a-5: while a cell was down, the previous location stayed named
 
 - **Found by** a tester, a model, on real processes.
 - **How it showed.** Five retentions after a change, `status` still named the previous location. After its deletion, both restores refused and advised deleting the record by hand.
-- **Cause.** The tester saw it for the first shard's cell, whose leader prunes. Since [fixes15a-2](fixes15a-2-copied-cell-returns.md) it holds for every cell that has no checkpoint of its own at the new location.
-- **Fix.** None. A marker that ended the dependency after a copy was tried, and lost data twice: only the previous location can tell whether the cell has returned and uploaded there. The notice and the manual now say that a cell that is down extends the time.
-- **Test.** None yet.
-- **Cost.** The operator keeps the previous location until the cell has returned or been restored.
+- **Cause.** One object, the record, meant both "restores read that location" and "the operator must keep it". Only the first shard's leader deleted it, and only once every leader had uploaded a checkpoint.
+- **Fix.** The record lists the shards that `enable` has copied completely. Every node and command derives from it whether the location is obsolete, and the record stays. See [the decision](../archive-location-change.md#one-rule-for-the-dependency).
+- **Test.** `TestCopyEndsTheDependencyAfterTheRetention`, `TestIncompleteCopyKeepsTheDependency`, `TestUploadToThePreviousLocationOutdatesACopy`.
+- **Cost.** From one retention after a change until the location is obsolete, each node lists every shard's checkpoints once per checkpoint interval. A command does so once per record.

@@ -44,7 +44,7 @@ func (s *WorldStatus) addArchiveStatus() {
 	}
 	if slices.Sort(previousLocations); len(previousLocations) > 0 {
 		s.Notices = append(s.Notices, fmt.Sprintf("restores still need the archive's previous locations %q, and any other that `sunreach archive show` lists; "+
-			"while a cell is down, this outlasts the retention", slices.Compact(previousLocations)))
+			"if a cell has been lost since the change, repeat `sunreach archive enable`, which ends this one retention later", slices.Compact(previousLocations)))
 	}
 	if groups := s.groupNodesByArchive(); len(groups) > 1 {
 		s.Notices = append(s.Notices, fmt.Sprintf("these groups of nodes upload to different archives, none of which is complete: %v; copy the current archive.toml to all", groups))

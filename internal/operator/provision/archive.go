@@ -19,8 +19,9 @@ import (
 // lastArchiveSettingsName is the authority's second copy of the settings, which remains when the operator moves the first away for a new key.
 const lastArchiveSettingsName = "archive.last.toml"
 
-var errUnknownPreviousArchive = errors.New("no earlier archive.toml was found, and a node's directory has been moved. If this world has had an archive, " +
-	"this location does not continue it, and its settings are not kept: put the earlier file into a node's directory here, and repeat this command with all flags")
+const unknownLocationAdvice = "this location does not continue it, and its settings are not kept: put the earlier file into a node's directory here, and repeat this command with all flags"
+
+var errUnknownPreviousArchive = errors.New("no earlier archive.toml was found, and a node's directory has been moved. If this world has had an archive, " + unknownLocationAdvice)
 
 // GetArchiveSettingsPath returns the path of the file that a restore from the archive needs.
 func (d Directory) GetArchiveSettingsPath() string {
@@ -32,7 +33,8 @@ func (d Directory) GetArchiveSettingsPath() string {
 func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archive.Settings) error, warn func(error)) error {
 	var candidates []archive.Settings
 	var opened *archive.Archive
-	var hasMovedNode bool
+	// mayLackLocation means that no file is left which every release updates.
+	var mayLackLocation bool
 	err := d.changeSharedFile(archive.SettingsFileName, func(world *topology.World) (forAuthority, forNodes savedFile, err error) {
 		settings, err := archive.LoadSettings(d.GetArchiveSettingsPath())
 		isMissing := errors.Is(err, fs.ErrNotExist)
@@ -43,8 +45,9 @@ func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archi
 		} else if settings.Epoch != world.Epoch {
 			return nil, nil, fmt.Errorf("%s has epoch=%d, but the world has epoch=%d; move the file away", d.GetArchiveSettingsPath(), settings.Epoch, world.Epoch)
 		}
-		candidates, hasMovedNode = d.findPreviousArchiveSettings(world, settings), d.hasMovedNode(world)
-		if isMissing {
+		copies, isSecondCopy := d.listArchiveSettingsCopies(world)
+		candidates, mayLackLocation = selectPreviousArchiveSettings(settings, copies), isMissing && isSecondCopy && d.hasMovedNode(world)
+		if isMissing && len(candidates) > 0 {
 			// Only the key is new. It needs another location, which the operator must name.
 			key := settings.EncryptionKey
 			settings = candidates[0]
@@ -53,6 +56,8 @@ func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archi
 		if err := change(&settings); err != nil {
 			return nil, nil, err
 		}
+		// This precedes the change, after which the nodes upload elsewhere.
+		mayLackLocation = mayLackLocation && (len(candidates) == 0 || !archive.HasRecentUpload(ctx, candidates[0], world, hlc.FromTime(time.Now())))
 		if opened, err = archive.Open(settings); err != nil || !settings.IsEnabled {
 			return settings, settings, err
 		}
@@ -73,10 +78,14 @@ func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archi
 	}
 	// The copy comes first, because an unavailable location delays the retirement.
 	saveErr := opened.GetSettings().Save(filepath.Join(d.getAuthorityPath(), lastArchiveSettingsName))
+	if mayLackLocation && len(candidates) == 0 {
+		warn(errUnknownPreviousArchive)
+	} else if mayLackLocation {
+		warn(fmt.Errorf("only %s names the previous location=%q, to which no node is uploading. If an earlier release has changed the archive since, %s",
+			lastArchiveSettingsName, candidates[0].Location, unknownLocationAdvice))
+	}
 	for _, previous := range candidates {
-		if previous.Location == "" && hasMovedNode {
-			warn(errUnknownPreviousArchive)
-		} else if err := opened.RetirePrevious(ctx, previous); err != nil {
+		if err := opened.RetirePrevious(ctx, previous); err != nil {
 			warn(fmt.Errorf("neither a node nor a restore with an earlier archive.toml can notice the change, so check `sunreach status` "+
 				"after copying the file, and repeat this command once that location is available: %w", err))
 		}
@@ -91,26 +100,32 @@ func (d Directory) hasMovedNode(world *topology.World) bool {
 	})
 }
 
-// findPreviousArchiveSettings returns ofAuthority, or a copy's settings if the operator has deleted that file or replaced its key.
-// The nodes' copies take precedence, because earlier binaries update only those. For the same reason the authority's second copy
-// may be stale, so it returns both if ofAuthority has another key and location.
-func (d Directory) findPreviousArchiveSettings(world *topology.World, ofAuthority archive.Settings) []archive.Settings {
-	hasNodeCopy := false
-	for _, member := range world.ListPeers() {
-		settings, err := archive.LoadSettings(filepath.Join(d.GetNodePath(member.Name), archive.SettingsFileName))
-		if err != nil || settings.Epoch != world.Epoch {
-			continue
-		} else if hasNodeCopy = true; settings.EncryptionKey != ofAuthority.EncryptionKey {
-			return []archive.Settings{settings}
+// listArchiveSettingsCopies returns the nodes' settings, or without any the authority's second copy, which earlier binaries do not update.
+func (d Directory) listArchiveSettingsCopies(world *topology.World) (copies []archive.Settings, isSecondCopy bool) {
+	addCopy := func(path string) {
+		if settings, err := archive.LoadSettings(path); err == nil && settings.Epoch == world.Epoch {
+			copies = append(copies, settings)
 		}
 	}
-	last, err := archive.LoadSettings(filepath.Join(d.getAuthorityPath(), lastArchiveSettingsName))
-	if err != nil || hasNodeCopy || last.Epoch != world.Epoch || last.EncryptionKey == ofAuthority.EncryptionKey {
-		return []archive.Settings{ofAuthority}
-	} else if ofAuthority.Location == "" || ofAuthority.Config == last.Config {
-		return []archive.Settings{last}
+	for _, member := range world.ListPeers() {
+		addCopy(filepath.Join(d.GetNodePath(member.Name), archive.SettingsFileName))
 	}
-	return []archive.Settings{ofAuthority, last}
+	if isSecondCopy = len(copies) == 0; isSecondCopy {
+		addCopy(filepath.Join(d.getAuthorityPath(), lastArchiveSettingsName))
+	}
+	return copies, isSecondCopy
+}
+
+// selectPreviousArchiveSettings returns one entry for each location that the nodes may upload to. A copy counts only if ofAuthority, which may
+// have no location, lacks its key. It then replaces ofAuthority at the same location, whose objects have the copy's key.
+func selectPreviousArchiveSettings(ofAuthority archive.Settings, copies []archive.Settings) (previous []archive.Settings) {
+	copies = slices.DeleteFunc(copies, func(copied archive.Settings) bool { return copied.EncryptionKey == ofAuthority.EncryptionKey })
+	for _, settings := range append(copies, ofAuthority) {
+		if settings.Location != "" && !slices.ContainsFunc(previous, settings.HasLocationOf) {
+			previous = append(previous, settings)
+		}
+	}
+	return previous
 }
 
 // copyArchiveSettings gives a new node the world's settings, if it has any.

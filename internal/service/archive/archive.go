@@ -3,7 +3,7 @@
 //
 //	EPOCH/topology/VERSION                a topology
 //	EPOCH/retired/SETTING                 a marker for the nodes that have missed a change of the settings
-//	EPOCH/predecessors/TIME               the settings that the archive had until then
+//	EPOCH/predecessors/TIME               the settings that the archive had until then, and the shards that were copied from there
 //	EPOCH/SHARD/checkpoints/POSITION      the list of a checkpoint's chunks
 //	EPOCH/SHARD/chunks/POSITION-RANDOM    the records of a key range, which later checkpoints may share
 //	EPOCH/SHARD/progress                  the chunks of history of an unfinished checkpoint

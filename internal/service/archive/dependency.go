@@ -1,207 +1,61 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"path"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/engine/replicastore"
-	"github.com/sulvane/sunreach/internal/platform/objectstore"
 )
 
-// The archive depends on a predecessor until pruning deletes its record. Each leader's checkpoints end that for its shard.
-// For a shard that cannot upload one, the operator's commands copy the objects, because no node contacts a predecessor.
-// A copy never ends the dependency: the shard's nodes may return with the earlier settings, and upload to the predecessor.
+// A predecessor is obsolete once the current location has the retention of every shard: from a leader's checkpoint, or from a copy if the shard is down.
+// Then nothing names it, and no restore refuses without it. Its record stays until no shard relies on a copy,
+// because that shard's nodes may return with the earlier settings: restores still read what they upload there.
 
-// stallTimeout is the time without an upload after which a shard counts as down.
-const stallTimeout = 5 * time.Second
-
-// CopyDependencies copies from the predecessors of the archive whose settings are at settingsPath what no leader
-// will upload: the history that a restored cell has yet to fetch, and the last cut with a cell that is down. It may be repeated.
-func CopyDependencies(ctx context.Context, settingsPath string, reportProgress func(message string)) error {
-	current, err := OpenFile(settingsPath)
-	if err != nil {
-		return err
-	}
-	if current.predecessors, err = current.openPredecessors(ctx, map[string]bool{}, predecessorTimeout); err != nil || len(current.predecessors) == 0 {
-		return err
-	}
-	world, err := current.LoadWorld(ctx)
-	if err != nil {
-		return err
-	}
-	var unreadableErr error
-	union := current.joinPredecessors(func(message string) { unreadableErr = errors.New(message) })
-	copyErr := union.copyLifeStarts(ctx, world.Regions, reportProgress)
-	if unreadableErr != nil || copyErr != nil && !IsObjectLost(copyErr) {
-		return errors.Join(copyErr, unreadableErr)
-	}
-	stalled, err := union.listStalledShards(ctx, world.Regions.ListShards())
-	if err != nil || len(stalled) == 0 {
-		return errors.Join(copyErr, err)
-	}
-	reportProgress(fmt.Sprintf("%d shards upload nothing; copying what their restore needs from the previous location", len(stalled)))
-	return errors.Join(copyErr, union.copyLastCut(ctx, world.Regions))
+// shardCopy says that the current location has all that the predecessors had of a shard that was down, and of the world's last cut.
+type shardCopy struct {
+	Shard         topology.ShardID `toml:"shard"`
+	StoredThrough hlc.Timestamp    `toml:"stored_through"`
 }
 
-// copyLifeStarts copies each shard's last checkpoint if a restore has stored it: the replicas fetch their history from that.
-func (a *Archive) copyLifeStarts(ctx context.Context, layout topology.Layout, reportProgress func(message string)) (lostErr error) {
-	for _, shard := range layout.ListShards() {
-		positions, err := a.listCheckpoints(ctx, shard)
-		if count := len(positions); count > 0 && replicastore.GetLife(positions[count-1].Index) > 0 && replicastore.IsLifeStart(positions[count-1].Index) {
-			reportProgress(fmt.Sprintf("copying the history of the restored shard %s from the previous location", layout.FormatShard(shard)))
-			err = a.copyFromPredecessors(ctx, shard, positions[count-1])
-		}
-		if IsObjectLost(err) {
-			lostErr = err
-		} else if err != nil {
-			return err
-		}
-	}
-	return lostErr
+type shardCopies []shardCopy
+
+func (c shardCopies) hasShard(shard topology.ShardID) bool {
+	return slices.ContainsFunc(c, func(copied shardCopy) bool { return copied.Shard == shard })
 }
 
-// listStalledShards returns the shards whose log ends over stallTimeout before another's. It waits long enough to find one that has just been lost.
-func (a *Archive) listStalledShards(ctx context.Context, shards []topology.ShardID) (stalled []topology.ShardID, err error) {
-	ends, err := a.FindStoredEnds(ctx, shards)
-	if err != nil {
-		return nil, err
-	}
-	// A standby may yet upload a lost shard's last entries.
-	liveEnd := slices.Max(ends).Add(2 * uploadInterval)
-	for range stallTimeout/uploadInterval + 3 {
-		if err := waitForDelay(ctx, uploadInterval); err != nil {
+// listCurrentCopies returns those of copies to whose shards the archive, a predecessor, has added no segment since.
+func (a *Archive) listCurrentCopies(ctx context.Context, copies shardCopies) (current shardCopies, err error) {
+	for _, copied := range copies {
+		if later, err := a.listSegments(ctx, copied.Shard, Position{Timestamp: copied.StoredThrough + 1}.String()); err != nil {
 			return nil, err
-		}
-		if ends, err = a.FindStoredEnds(ctx, shards); err != nil || slices.Min(ends) > liveEnd {
-			return nil, err
-		}
-	}
-	for index, shard := range shards {
-		if ends[index] != 0 && slices.Max(ends).Sub(ends[index]) > stallTimeout {
-			stalled = append(stalled, shard)
+		} else if len(later) == 0 {
+			current = append(current, copied)
 		}
 	}
-	return stalled, nil
+	return current, nil
 }
 
-// copyLastCut copies the chains of the world's last cut and all later objects.
-func (a *Archive) copyLastCut(ctx context.Context, layout topology.Layout) error {
-	cut, err := a.FindWorldCut(ctx, layout, Latest)
-	if err != nil {
-		return err
-	}
-	// The first renewal covers an interruption, and the second what a leader uploads to a predecessor during the copy.
-	if err := a.renewPredecessors(ctx, layout.ListShards()); err != nil {
-		return err
-	}
-	for _, chain := range cut.Chains {
-		err = errors.Join(err, a.copyChain(ctx, chain))
-	}
-	return errors.Join(err, a.renewPredecessors(ctx, layout.ListShards()))
+// isNeededFrom reports whether a restore to horizon needs the predecessor for one of the shards with checkpoints.
+func (p predecessor) isNeededFrom(horizon hlc.Timestamp, checkpoints [][]Position) bool {
+	return slices.ContainsFunc(checkpoints, func(positions []Position) bool {
+		return countThrough(positions, horizon) <= countThrough(positions, p.replacedAt)
+	})
 }
 
-// renewPredecessors records the predecessors, which must be readable, as replaced after every stored object.
-// Pruning then takes no copied checkpoint for a leader's, and the scrub reports no gap that begins at the end of a copy.
-func (a *Archive) renewPredecessors(ctx context.Context, shards []topology.ShardID) error {
-	ends, err := a.FindStoredEnds(ctx, shards)
-	if err != nil {
-		return err
+// isObsolete judges a direct predecessor by the checkpoints of those of shards that have no copy. It uses no clock, so nodes and commands agree.
+func (a *Archive) isObsolete(ctx context.Context, previous predecessor, shards []topology.ShardID) (bool, error) {
+	checkpoints, err := a.listAllCheckpoints(ctx, slices.DeleteFunc(slices.Clone(shards), previous.copies.hasShard))
+	if len(checkpoints) == 0 {
+		return false, err
 	}
-	lastTime := slices.Max(ends)
-	for _, previous := range a.predecessors {
-		lastTime = max(lastTime, previous.replacedAt)
+	var now hlc.Timestamp
+	for _, positions := range checkpoints {
+		now = max(now, positions[len(positions)-1].Timestamp)
 	}
-	for index, previous := range a.predecessors {
-		// Each record needs its own name, which no earlier renewal has used.
-		replacedAt := lastTime + hlc.Timestamp(len(a.predecessors)-index)
-		if previous.archive.settings.hasLocationOf(a.settings) {
-			continue
-		} else if err := a.PutPredecessor(ctx, previous.archive.settings, replacedAt); err != nil {
-			return err
-		} else if err := a.store.Delete(ctx, []string{previous.recordName}); err != nil {
-			return err
-		}
-		a.predecessors[index].recordName, a.predecessors[index].replacedAt = a.getRecordName(replacedAt), replacedAt
-	}
-	return nil
-}
-
-// copyChain copies a shard's objects from chain's checkpoint on. The last manifest comes first, so that pruning sees which chunks are shared.
-func (a *Archive) copyChain(ctx context.Context, chain *Chain) error {
-	segments, segmentErr := a.store.List(ctx, a.getShardPath(chain.Shard, logDirectory), chain.Checkpoint.String())
-	positions, checkpointErr := a.listCheckpoints(ctx, chain.Shard)
-	if err := errors.Join(segmentErr, checkpointErr); err != nil {
-		return err
-	}
-	err := a.copyMissingObjects(ctx, a.getShardPath(chain.Shard, logDirectory), segments)
-	for _, position := range slices.Backward(positions[countThrough(positions, chain.Checkpoint.Timestamp-1):]) {
-		if err != nil && !IsObjectLost(err) {
-			break
-		}
-		err = cmp.Or(a.copyFromPredecessors(ctx, chain.Shard, position), err)
-	}
-	return err
-}
-
-// copyFromPredecessors gives the current location the objects of a checkpoint that it lacks, because the nodes read no other.
-func (a *Archive) copyFromPredecessors(ctx context.Context, shard topology.ShardID, position Position) error {
-	if len(a.predecessors) == 0 {
-		return nil
-	}
-	loaded, err := a.loadManifest(ctx, shard, position)
-	if err != nil {
-		return err
-	}
-	var names []string
-	for _, part := range loaded.chunks {
-		names = append(names, part.name)
-	}
-	// The live state must not depend on a lost chunk of history.
-	if err = a.copyMissingObjects(ctx, a.getShardPath(shard, chunkDirectory), names); err != nil && !IsObjectLost(err) {
-		return err
-	}
-	return cmp.Or(a.copyMissingObjects(ctx, a.getShardPath(shard, checkpointDirectory), []string{position.String()}), err)
-}
-
-// copyMissingObjects copies those of the names in directory that only a predecessor has. If one is lost, it copies the others and returns that error.
-func (a *Archive) copyMissingObjects(ctx context.Context, directory string, names []string) error {
-	stored, err := a.withRetries(retryTimeout, objectstore.IsTransient).store.List(ctx, directory, "")
-	if err != nil {
-		return err
-	}
-	var lostErr atomic.Pointer[error]
-	copies, ctx := errgroup.WithContext(ctx)
-	copies.SetLimit(maxPrefetchCount)
-	for _, name := range names {
-		if _, isStored := slices.BinarySearch(stored, name); isStored {
-			continue
-		}
-		copies.Go(func() error {
-			objectPath := path.Join(directory, name)
-			compressed, err := a.getCompressedObject(ctx, objectPath)
-			if IsObjectLost(err) {
-				lostErr.Store(new(fmt.Errorf("cannot copy object=%q: %w", objectPath, err)))
-				return nil
-			} else if err != nil {
-				return err
-			}
-			return a.store.Put(ctx, objectPath, a.encryptObject(objectPath, compressed))
-		})
-	}
-	if err := copies.Wait(); err != nil || lostErr.Load() == nil {
-		return err
-	}
-	return *lostErr.Load()
+	return !previous.isNeededFrom(a.getHorizon(checkpoints, now), checkpoints), nil
 }
 
 // deletePredecessors deletes the record of each predecessor that no time from horizon on needs. checkpoints has those of each shard.
@@ -209,23 +63,27 @@ func (a *Archive) deletePredecessors(ctx context.Context, checkpoints [][]Positi
 	listed, err := a.listPredecessors(ctx)
 	var obsolete []string
 	for _, previous := range listed {
-		if !slices.ContainsFunc(checkpoints, func(positions []Position) bool {
-			return countThrough(positions, horizon) <= countThrough(positions, previous.replacedAt)
-		}) {
+		if !previous.isNeededFrom(horizon, checkpoints) {
 			obsolete = append(obsolete, previous.recordName)
 		}
 	}
 	return errors.Join(err, a.store.Delete(ctx, obsolete))
 }
 
-// ListPreviousLocations returns the locations of the predecessors that OpenForRestore has found.
+// ListPreviousLocations returns the locations of the predecessors that OpenForRestore has found, except the obsolete ones.
 func (a *Archive) ListPreviousLocations() (locations []string) {
 	for _, previous := range a.predecessors {
-		if previous.location != "" {
+		if previous.location != "" && !previous.isObsolete {
 			locations = append(locations, previous.location)
 		}
 	}
 	return locations
+}
+
+// predecessorCheck is the last result of isObsolete for one record.
+type predecessorCheck struct {
+	isObsolete bool
+	checkedAt  hlc.Timestamp
 }
 
 // updatePreviousLocations sets previousLocations from the records of the direct predecessors.
@@ -235,14 +93,26 @@ func (u *Uploader) updatePreviousLocations(ctx context.Context) error {
 		return err
 	}
 	var locations []string
+	now, settings, checks := u.node.GetCellTime(), u.archive.settings, map[string]predecessorCheck{}
 	for _, previous := range listed {
-		settings, err := u.archive.loadPredecessorSettings(ctx, previous)
+		record, err := u.archive.loadRecord(ctx, previous)
 		if err != nil {
 			return err
-		} else if !settings.hasLocationOf(u.archive.settings) {
-			locations = append(locations, settings.Location)
+		}
+		check := u.predecessorChecks[previous.recordName]
+		// A check lists every shard, so it runs only if its result may have changed.
+		if !check.isObsolete && now.Sub(previous.replacedAt) > time.Duration(settings.RetentionSeconds)*time.Second && now.Sub(check.checkedAt).Abs() >= settings.getCheckpointInterval() {
+			previous.copies, check.checkedAt = record.Copies, now
+			check.isObsolete, err = u.archive.isObsolete(ctx, previous, u.node.GetWorld().Regions.ListShards())
+			if err != nil {
+				u.recordError(err)
+			}
+		}
+		if checks[previous.recordName] = check; !check.isObsolete && !record.HasLocationOf(settings) {
+			locations = append(locations, record.Location)
 		}
 	}
+	u.predecessorChecks = checks
 	u.previousLocations.Store(&locations)
 	return nil
 }

@@ -35,7 +35,7 @@ func TestCopiedCutKeepsTheRecordOfThePreviousLocation(t *testing.T) {
 		economytest.RequireNoError(t, current.store.Delete(t.Context(), []string{records[0].recordName}))
 		economytest.RequireNoError(t, current.PutPredecessor(t.Context(), previous, replacedAt))
 		r.openForRestore(current.settings)
-		economytest.RequireNoError(t, r.archive.copyLastCut(t.Context(), testLayout))
+		economytest.RequireNoError(t, r.archive.copyLastCut(t.Context(), testLayout, testShards))
 		economytest.RequireNoError(t, current.prune(t.Context(), testShards, r.now.Add(90*time.Minute)))
 		economytest.RequireNoError(t, r.uploader.updatePreviousLocations(t.Context()))
 		economytest.RequireEqual(t, "previous_locations", fmt.Sprint(r.uploader.GetStatus().PreviousLocations), fmt.Sprint([]string{previous.Location}))
@@ -52,7 +52,7 @@ func TestCopyReportsALostChunk(t *testing.T) {
 	economytest.RequireNoError(t, r.archive.store.Put(t.Context(), r.archive.getShardPath(testShards[0], chunkDirectory, chunks[len(chunks)-1]), []byte("damaged")))
 	r.changeSettings(r.getMovedSettings())
 	r.openForRestore(r.archive.settings)
-	if err := r.archive.copyLastCut(t.Context(), testLayout); !IsObjectLost(err) {
+	if err := r.archive.copyLastCut(t.Context(), testLayout, testShards); !IsObjectLost(err) {
 		t.Errorf("error = %v, expected the damaged chunk", err)
 	}
 }
@@ -66,7 +66,7 @@ func TestGapAfterACopyIsNoLoss(t *testing.T) {
 	end := Position{r.now.Add(time.Minute), uint64(len(r.log)) + 1}
 	economytest.RequireNoError(t, previous.putObject(t.Context(), previous.getShardPath(testShards[0], checkpointDirectory, end.String()), new(manifest).encode()))
 	r.openForRestore(current.settings)
-	economytest.RequireNoError(t, r.archive.copyLastCut(t.Context(), testLayout))
+	economytest.RequireNoError(t, r.archive.copyLastCut(t.Context(), testLayout, testShards))
 	records, err := current.listPredecessors(t.Context())
 	economytest.RequireNoError(t, err)
 	economytest.RequireEqual(t, "gap_count", len(excludePredecessorGaps([]Gap{{After: end.Timestamp}}, records)), 0)

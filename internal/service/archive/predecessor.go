@@ -29,17 +29,30 @@ type predecessor struct {
 	replacedAt hlc.Timestamp
 	// location is empty if the record is unreadable.
 	location string
+	copies   shardCopies
+	// isObsolete is set by openPredecessors.
+	isObsolete bool
 	// archive is nil if err is not.
 	archive *Archive
 	err     error
 }
 
+// predecessorRecord is the content of a record.
+type predecessorRecord struct {
+	Settings
+	Copies shardCopies `toml:"copies,omitempty"`
+}
+
 // PutPredecessor records that the archive replaces previous at replacedAt, unless that has the same location or none.
 func (a *Archive) PutPredecessor(ctx context.Context, previous Settings, replacedAt hlc.Timestamp) error {
-	if previous.Location == "" || previous.hasLocationOf(a.settings) {
+	if previous.Location == "" || previous.HasLocationOf(a.settings) {
 		return nil
 	}
-	encoded, err := tomlfile.Encode(previous)
+	return a.putRecord(ctx, predecessorRecord{Settings: previous}, replacedAt)
+}
+
+func (a *Archive) putRecord(ctx context.Context, record predecessorRecord, replacedAt hlc.Timestamp) error {
+	encoded, err := tomlfile.Encode(record)
 	if err != nil {
 		return err
 	}
@@ -61,12 +74,12 @@ func (a *Archive) listPredecessors(ctx context.Context) (listed []predecessor, e
 	return listed, err
 }
 
-func (a *Archive) loadPredecessorSettings(ctx context.Context, previous predecessor) (settings Settings, err error) {
+func (a *Archive) loadRecord(ctx context.Context, previous predecessor) (record predecessorRecord, err error) {
 	encoded, err := a.getObject(ctx, previous.recordName)
 	if err == nil {
-		err = tomlfile.DecodeVersioned(encoded, settingsFormatVersion, &settings)
+		err = tomlfile.DecodeVersioned(encoded, settingsFormatVersion, &record)
 	}
-	return settings, err
+	return record, err
 }
 
 // openPredecessors returns each direct or indirect predecessor once, except those whose location ID is in visitedIDs. It passes timeout to openReachable.
@@ -78,17 +91,28 @@ func (a *Archive) openPredecessors(ctx context.Context, visitedIDs map[string]bo
 	}
 	for _, previous := range listed {
 		var indirect []predecessor
-		settings, err := a.loadPredecessorSettings(ctx, previous)
-		if previous.location = settings.Location; err == nil && visitedIDs[settings.getLocationID()] {
+		record, err := a.loadRecord(ctx, previous)
+		settings := record.Settings
+		if previous.location, previous.copies = settings.Location, record.Copies; err == nil && visitedIDs[settings.getLocationID()] {
 			continue
 		} else if err == nil {
 			visitedIDs[settings.getLocationID()] = true
 			if previous.archive, err = openReachable(ctx, settings, timeout); err == nil {
+				previous.copies, err = previous.archive.listCurrentCopies(ctx, previous.copies)
+			}
+			if err == nil {
 				indirect, err = previous.archive.openPredecessors(ctx, visitedIDs, timeout)
 			}
 		}
 		if err != nil {
 			previous.archive, previous.err = nil, fmt.Errorf("cannot read location=%q, which the archive had until %s: %w", settings.Location, FormatTime(previous.replacedAt), err)
+		}
+		// After an error the predecessor counts as needed.
+		if world, err := a.LoadWorld(ctx); err == nil {
+			previous.isObsolete, _ = a.isObsolete(ctx, previous, world.Regions.ListShards())
+		}
+		for index := range indirect {
+			indirect[index].isObsolete = indirect[index].isObsolete || previous.isObsolete
 		}
 		opened = append(append(opened, previous), indirect...)
 	}
@@ -139,7 +163,9 @@ func (a *Archive) joinPredecessors(warn func(message string)) *Archive {
 	opened := new(*a)
 	union := unionStore{Store: opened.directStore, current: opened}
 	for _, previous := range opened.predecessors {
-		if previous.err != nil {
+		if previous.err != nil && previous.isObsolete {
+			warn(previous.err.Error() + "; that location matters only if a cell that was down has since run with the earlier archive.toml")
+		} else if previous.err != nil {
 			warn(previous.err.Error())
 		} else {
 			union.predecessors = append(union.predecessors, previous.archive)
@@ -186,4 +212,16 @@ func (s unionStore) List(ctx context.Context, directory, startAfter string) ([]s
 	}
 	slices.Sort(names)
 	return slices.Compact(names), nil
+}
+
+// HasRecentUpload reports whether the location of settings is readable, and a shard of world has uploaded to it within stallTimeout before now.
+func HasRecentUpload(ctx context.Context, settings Settings, world *topology.World, now hlc.Timestamp) bool {
+	opened, err := openReachable(ctx, settings, predecessorTimeout)
+	return err == nil && slices.ContainsFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool {
+		var recent []segment
+		if err == nil {
+			recent, err = opened.listSegments(ctx, shard, Position{Timestamp: now.Add(-stallTimeout)}.String())
+		}
+		return len(recent) > 0
+	})
 }

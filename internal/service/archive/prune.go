@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -17,19 +19,42 @@ func (a *Archive) prune(ctx context.Context, shards []topology.ShardID, now hlc.
 	if err := a.checkMarker(ctx, a.settings.getRetentionMarker(), errRetentionRetired); err != nil {
 		return err
 	}
-	horizon := now.Add(-time.Duration(a.settings.RetentionSeconds) * time.Second)
-	checkpoints := make([][]Position, len(shards))
-	for index, shard := range shards {
-		if checkpoints[index], err = a.listCheckpoints(ctx, shard); err != nil || len(checkpoints[index]) == 0 {
-			return err
-		}
-		horizon = min(horizon, checkpoints[index][len(checkpoints[index])-1].Timestamp)
+	checkpoints, err := a.listAllCheckpoints(ctx, shards)
+	if len(checkpoints) == 0 {
+		return err
 	}
+	horizon := a.getHorizon(checkpoints, now)
 	for index, shard := range shards {
 		// One shard's failure must not keep the others' objects.
 		err = errors.Join(err, a.pruneShard(ctx, shard, checkpoints[index], horizon))
 	}
 	return errors.Join(err, a.deletePredecessors(ctx, checkpoints, horizon))
+}
+
+// listAllCheckpoints returns the checkpoints of each of shards, or nil if one has none.
+func (a *Archive) listAllCheckpoints(ctx context.Context, shards []topology.ShardID) ([][]Position, error) {
+	checkpoints := make([][]Position, len(shards))
+	lists := errorGroup{new(errgroup.Group)}
+	lists.SetLimit(maxListCount)
+	for index, shard := range shards {
+		lists.Go(func() (err error) {
+			checkpoints[index], err = a.listCheckpoints(ctx, shard)
+			return err
+		})
+	}
+	if err := lists.Wait(); err != nil || slices.ContainsFunc(checkpoints, func(positions []Position) bool { return len(positions) == 0 }) {
+		return nil, err
+	}
+	return checkpoints, nil
+}
+
+// getHorizon returns the earliest time that must be restorable at now, for a result of listAllCheckpoints.
+func (a *Archive) getHorizon(checkpoints [][]Position, now hlc.Timestamp) hlc.Timestamp {
+	horizon := now.Add(-time.Duration(a.settings.RetentionSeconds) * time.Second)
+	for _, positions := range checkpoints {
+		horizon = min(horizon, positions[len(positions)-1].Timestamp)
+	}
+	return horizon
 }
 
 // pruneShard deletes the manifests first, so that an interruption leaves no checkpoint without its chunks or log.

@@ -26,8 +26,8 @@ func (s Settings) getLocationID() string {
 	return fmt.Sprintf("%x", hash[:8])
 }
 
-// hasLocationOf ignores the encryption keys.
-func (s Settings) hasLocationOf(other Settings) bool {
+// HasLocationOf ignores the encryption keys.
+func (s Settings) HasLocationOf(other Settings) bool {
 	other.EncryptionKey = s.EncryptionKey
 	return s.getLocationID() == other.getLocationID()
 }
@@ -56,7 +56,7 @@ func (a *Archive) Retire(ctx context.Context, current Settings) (err error) {
 func (a *Archive) RetirePrevious(ctx context.Context, previous Settings) error {
 	if previous.Location == "" {
 		return nil
-	} else if previous.hasLocationOf(a.settings) {
+	} else if previous.HasLocationOf(a.settings) {
 		previous.Config = a.settings.Config // The previous access key may be revoked.
 	}
 	retired, err := Open(previous)
@@ -71,7 +71,9 @@ func (a *Archive) RetirePrevious(ctx context.Context, previous Settings) error {
 		if earlier.err == nil {
 			earlier.err = earlier.archive.Retire(ctx, a.settings)
 		}
-		err = errors.Join(err, earlier.err)
+		if !earlier.isObsolete {
+			err = errors.Join(err, earlier.err)
+		}
 	}
 	return err
 }
@@ -84,10 +86,10 @@ var (
 )
 
 // CheckLatest returns an ErrNotLatest if the uploads to the location have been ended, or if end, the last time
-// that is restorable, precedes the replacement of a predecessor that OpenForRestore could not read.
+// that is restorable, precedes the replacement of a predecessor that is not obsolete, and that OpenForRestore could not read.
 func (a *Archive) CheckLatest(ctx context.Context, end hlc.Timestamp) error {
 	for _, previous := range a.predecessors {
-		if previous.err != nil && end < previous.replacedAt {
+		if previous.err != nil && !previous.isObsolete && end < previous.replacedAt {
 			return fmt.Errorf("%w: %w; make it readable or, if it is gone for good, delete the object %s", ErrNotLatest, previous.err, previous.recordName)
 		}
 	}

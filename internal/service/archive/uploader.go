@@ -62,8 +62,9 @@ type Uploader struct {
 	// pruningError is the result of the last pruning, which began at prunedAt.
 	pruningError atomic.Pointer[error]
 	prunedAt     time.Time
-	// previousLocations are those of the direct predecessors.
+	// previousLocations are those of the direct predecessors that are not obsolete. predecessorChecks, by record name, belongs to updatePreviousLocations.
 	previousLocations atomic.Pointer[[]string]
+	predecessorChecks map[string]predecessorCheck
 	// storedWorld and worldVerifiedAt belong to uploadWorld.
 	storedWorld     *topology.World
 	worldVerifiedAt hlc.Timestamp
