@@ -36,6 +36,7 @@ const (
 	TimerMail
 	TimerAccountDrain
 	TimerCatalogPart
+	TimerListingRemoval
 )
 
 // Context is shared by the modules of one replica. Only economy.State, and

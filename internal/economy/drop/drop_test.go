@@ -162,14 +162,18 @@ func TestRequestThatOvertakesDropDefinitionIsDecided(t *testing.T) {
 			}
 			w.GetDelay = func(source, destination topology.ShardID) time.Duration {
 				if source == creator && destination == decider {
-					return time.Second
+					return 2 * time.Second
 				}
 				return 0
 			}
 			w.HealNetwork()
-			w.RequireWrite("ok", w.AddPlayer(topology.NewShardID(1, 1-decider.Index()), 100), format, target)
+			key := w.QueueWrite(w.AddPlayer(topology.NewShardID(1, 1-decider.Index()), 100), w.NewKey(), format, target)
+			if w.RunUntilIdle(); name == "remove_listing" {
+				w.AdvanceWithEntries(time.Second) // The removal of an auction takes that long.
+			}
+			w.RequireCode(key, "ok")
 			w.GetDelay = func(_, _ topology.ShardID) time.Duration { return 0 }
-			w.AdvanceTime(time.Second)
+			w.AdvanceTime(2 * time.Second)
 		})
 	}
 }

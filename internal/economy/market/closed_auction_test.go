@@ -1,11 +1,9 @@
 package market_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
@@ -153,18 +151,4 @@ func TestLeadingBidOfASoldAuctionRejectsNoBid(t *testing.T) {
 	w.HealNetwork()
 	w.RequireCode(key, "listing_closed")
 	w.RequireAssets(leader, "gold=150")
-}
-
-func TestRecentFloorOfARemovedAuctionRejectsNoBid(t *testing.T) {
-	t.Parallel()
-	w := economytest.NewCheckedWorld(t)
-	bidder, _, id := learnFloor(w, "")
-	w.IsolateRegion(1, true)
-	w.RequireWrite("ok", economytest.Operator, "remove_listing {listing_id: %d}", id)
-	key := w.QueueWrite(bidder, w.NewKey(), economytest.BidFormat, id, 50)
-	var failure error
-	if w.RunUntilIdle(); w.Results[key].Code == command.CodeBidTooLow {
-		failure = errors.New("a bid got bid_too_low in the second after the auction's removal")
-	}
-	expectedfailure.Require(t, "U36", failure)
 }

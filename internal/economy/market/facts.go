@@ -67,7 +67,7 @@ func (c *factCache) checkRequest(request *command.Command, decider topology.Shar
 // getMinOpenDuration returns the message.Settlement.MinOpenDuration of an open auction.
 func (l *Listings) getMinOpenDuration(value *record) time.Duration {
 	isCancellable := value.DropID == 0 && value.HighestBid == 0
-	if l.Superseded.RejectsOnFloorOfAnyAge || isCancellable || value.Auction.BuyoutPrice > 0 {
+	if l.Superseded.RejectsOnFloorOfAnyAge || isCancellable || value.Auction.BuyoutPrice > 0 || l.removals.hasListing(value.ID) {
 		return 0
 	}
 	return min(max(value.ClosesAt.Sub(l.Clock.Now), 0), maxFloorAge)

@@ -15,7 +15,6 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
-	"github.com/sulvane/sunreach/internal/economy/holds"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/module"
@@ -30,6 +29,7 @@ const (
 	recordPrice     = 'q'
 	recordFacts     = 'f'
 	recordDeadlines = 'k'
+	recordRemovals  = 'X'
 )
 
 // The ledger reasons of the sinks that the market makes.
@@ -74,10 +74,11 @@ type Listings struct {
 	Drops Drops
 	supersededState
 
-	rows   records.Table[record]
-	events records.Blobs
-	prices priceHistory
-	facts  factCache
+	rows     records.Table[record]
+	events   records.Blobs
+	prices   priceHistory
+	facts    factCache
+	removals deferredRemovals
 	// rules is current, unless the shard has an earlier cluster version.
 	rules   deadlineRules
 	current openTimeRules
@@ -100,6 +101,8 @@ func NewListings(services module.Services) *Listings {
 	l.rows.Register(&l.Records, recordListing, records.Codec[record]{Append: l.appendListing, Load: l.loadListing})
 	l.prices.rows.Register(&l.Records, recordPrice, records.Codec[prices.Row]{Append: appendPriceRow, Load: l.prices.loadRow})
 	l.Records.Register(recordFacts, &l.facts)
+	l.removals = deferredRemovals{timers: &l.Timers, listingIDs: map[uint64]bool{}}
+	l.Records.Register(recordRemovals, &l.removals)
 	l.initializeRules()
 	return l
 }
@@ -115,7 +118,9 @@ func (l *Listings) ListHandlers() module.Handlers {
 			command.OperationBid:           {Reserve: l.reserveBid, Decide: l.decideBid, Settle: l.settleBid},
 		},
 		Notices: map[message.Kind]func(*message.Notice) error{message.KindRefusedBid: l.applyRefusedBid},
-		Timers:  map[uint8]func(uint64){apply.TimerListingExpiry: l.current.expireNext, apply.TimerListingSweep: l.current.sweep.runStep},
+		Timers: map[uint8]func(uint64){
+			apply.TimerListingExpiry: l.current.expireNext, apply.TimerListingSweep: l.current.sweep.runStep, apply.TimerListingRemoval: l.completeNextRemoval,
+		},
 	}
 	l.addSupersededHandlers(&handlers)
 	return handlers
@@ -207,32 +212,6 @@ func (l *Listings) executeCancel(request *command.Command, seller *holdings.Play
 	}
 	l.endUnsoldListing(target, StateCancelled, refundedDeposit > 0)
 	return command.NewListingResult(0, refundedDeposit)
-}
-
-func (l *Listings) reserveRemoval(request *command.Command, operator *holdings.Player) command.Result {
-	decider, exists := l.Shards.FindObjectShard(request.Target)
-	switch {
-	case !exists:
-		return command.NewResult(command.CodeListingNotFound)
-	case objectid.IsDropAuction(request.Target) && !l.Drops.HasAuction(request.Target):
-		return l.Drops.RejectUnknown(request.Target, command.CodeListingNotFound)
-	}
-	return l.Holds.SendOperatorRequest(request, operator, decider, "", message.Arguments{})
-}
-
-func (l *Listings) decideRemoval(request *message.Request) command.Result {
-	target, result := l.findOpenListing(request.Target, request.Operation)
-	if target == nil {
-		return result
-	}
-	l.endUnsoldListing(target, StateCancelled, true)
-	l.Messages.SendDecision(request, command.Succeeded)
-	return command.Passed
-}
-
-func (l *Listings) settleRemoval(hold *holds.Hold, settlement *message.Settlement) {
-	l.facts.learnFromSettlement(hold, settlement)
-	l.Holds.Settle(hold, settlement)
 }
 
 // endUnsoldListing refunds the highest bidder and returns the remaining goods.

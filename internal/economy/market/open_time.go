@@ -107,7 +107,10 @@ func (o *openTimeRules) expireNext(uint64) {
 	o.scheduleExpiry()
 }
 
-func (o *openTimeRules) beginEntry(_ hlc.Timestamp, followsGap bool) {
+func (o *openTimeRules) beginEntry(previousTime hlc.Timestamp, followsGap bool) {
+	if followsGap {
+		o.removals.skipGap(o.Clock.Now.Sub(previousTime))
+	}
 	if o.OpenClock.SetRefusing(o.RefusesWrites) {
 		o.Drops.ReportOutageEnd()
 		followsGap = true
@@ -187,6 +190,10 @@ func (o *openTimeRules) updateDeadline(target *Row) (isDue bool) {
 }
 
 func (o *openTimeRules) expireListing(target *Row) {
+	if o.removals.hasListing(target.Key) {
+		o.completeRemoval(o.removals.takeRemoval(target.Key))
+		return
+	}
 	var delay opentime.Time
 	if target.Value.DropID != 0 && !target.Value.hasWinningBid() {
 		delay = o.Drops.GetExpiryDelay(target.Key)

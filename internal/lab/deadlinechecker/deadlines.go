@@ -256,6 +256,14 @@ func (o *Observer) hasCancellation(listingID uint64) bool {
 	})
 }
 
+// hasRemovalInProgress reports whether a remove_listing that is not rejected may have been deferred at trueTime.
+func (o *Observer) hasRemovalInProgress(listingID uint64, trueTime hlc.Timestamp) bool {
+	return slices.ContainsFunc(o.writes, func(candidate *write) bool {
+		return candidate.request.GetRemoveListing().GetListingId() == listingID && candidate.invokedAt <= trueTime &&
+			(candidate.response == nil || candidate.isOK() && candidate.completedAt >= trueTime)
+	})
+}
+
 // checkAcceptedBid requires that the auction's time ran before or after the entry at index, unless a control within it may have let it.
 func (o *Observer) checkAcceptedBid(log *timeline, index int, listing market.Listing) {
 	previous, current := &log.entries[index-1], &log.entries[index]
@@ -275,7 +283,10 @@ func (o *Observer) checkClose(log *timeline, index int, before, after market.Lis
 	isRestricted := hasWinner(before) && isFrozen(before.HighestBidder) || before.DropID == 0 &&
 		(isFrozen(before.Seller) || slices.Contains(previous.soulbound, before.Asset) || slices.Contains(previous.soulbound, before.Currency))
 	expected, name := market.StateExpired, "close_unsold"
-	if isRestricted {
+	isRemoved := after.State == market.StateCancelled && o.hasRemovalInProgress(before.ID, current.appliedAt)
+	if isRemoved {
+		expected, name = market.StateCancelled, "close_removed"
+	} else if isRestricted {
 		expected, name = market.StateCancelled, "close_restricted"
 	} else if hasWinner(before) {
 		expected, name = market.StateSold, "close_sold"
@@ -294,7 +305,7 @@ func (o *Observer) checkClose(log *timeline, index int, before, after market.Lis
 		o.addViolation("long-auction", log, "listing=%d is open after %v, in which its time has run out", before.ID, current)
 	case after.HighestBid != before.HighestBid || after.HighestBidder != before.HighestBidder:
 		o.addViolation("wrong-winner", log, "listing=%d ends in %v with highest_bid=%d, but had %d when its time ran out", before.ID, current, after.HighestBid, before.HighestBid)
-	case after.State == market.StateCancelled && !isRestricted:
+	case after.State == market.StateCancelled && !isRestricted && !isRemoved:
 		o.addViolation("wrong-refund", log, "listing=%d is cancelled in %v, in which its time had run out without a restriction", before.ID, current)
 	case after.State != expected:
 		o.addViolation("wrong-restriction", log, "listing=%d ends in %v with state=%d, expected %d", before.ID, current, after.State, expected)
