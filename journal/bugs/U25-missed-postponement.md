@@ -15,4 +15,12 @@
 
 **Its waiters stay pending until the new opening**, a close or a cancellation. Once their claims cover the stock, that region answers `sold_out`, and G2 promises that every copy then sells.
 A refund breaks that promise, and serving them at the heal breaks the other regions' shares. So there is no fix for a drop whose early demand has reached its stock.
-Not tried: a refund below that demand. Another bucket may have counted these waiters, so all buckets would have to agree on it before the new opening.
+
+**A refund below that demand was built, and failed.** When the postponement arrived, a bucket that knew of fewer admitted requests than copies answered its waiters `drop_not_open`, and lowered its admitted count.
+Every existing test of `drop` passed. But a bucket knows only a lower bound of the demand, and another may have counted its waiters: with 6 copies, the south admitted 4 and refunded 2,
+while the west, which had heard of the 4 and was then cut off, sold its 2 and answered `sold_out`. Only 4 copies sold, against G2. `TestSoldOutThatCountsTheWaitersOfAMissedPostponementIsTrue` is that schedule.
+
+| Safe variant, not built | Why not |
+| --- | --- |
+| Refund once every bucket has reported under the new opening, and let buckets discount a peer's undecided waiters | It needs a version for each peer and a second kind of waiter in the counts that decide `sold_out`. It helps only if the early demand is above a region's share and below the whole stock, which a rush passes in milliseconds |
+| Count no waiter until the creator has confirmed the opening | No bucket could answer `sold_out` during a cut or while the creator's cell is down, also in a drop that nobody postpones |

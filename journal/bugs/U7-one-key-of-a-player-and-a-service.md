@@ -2,7 +2,7 @@
 
 - **Found by** a model that compared G4 with the brief. `TestExecutedRetryOfARejectedPlayerWriteIsTheStatusOfItsKey` and its neighbours in `shared_keys_test.go` have the behaviour. No code was changed.
 - **Why no fix exists.** G4 promises one effect for a key, and that a player cannot use up a service's key. After a player's write under `order-1002`, the charge under it either executes or is free.
-  Neither write is a retry of the other, and each takes effect once, which is what the brief asks.
+  Neither write is a retry of the other, and each takes effect once, which is what the brief asks. So it is not among the known issues.
 
 | Option | Why not |
 | --- | --- |
