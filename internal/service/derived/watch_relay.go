@@ -3,6 +3,7 @@ package derived
 import (
 	"context"
 	"encoding/binary"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -16,18 +17,27 @@ import (
 // they wait for the WAN, but during a cut each becomes a call within the region.
 const maxPeerObservationCount = 256
 
+// maxPeerObservationWait is the part of relayTimeout for which a relay may wait for a slot. The remainder lets its call detect silent peers.
+const maxPeerObservationWait = relayTimeout - minPeerSilence
+
 // observePeerIndex returns an index node's observation of a listing whose owner's read has ended
-// in failure. It returns nil if the node has a whole index itself, or no peer has the listing.
+// in failure. It returns nil if the node has a whole index itself, or no peer has answered with the listing within relayTimeout.
 func (s *Service) observePeerIndex(target watchTarget, failure *sunreachv1.Error) *observation {
 	current, code := s.role.Load(), protocol.FindCode(failure.GetCode())
 	// The viewers of an isolated node must move to another.
 	if target.isDrop || code != command.CodeRegionUnreachable && code != command.CodeUnavailable || !relaysWatches(current.world) || s.isIndexComplete() || s.backend.IsIsolated() {
 		return nil
 	}
-	s.peerObservations <- struct{}{}
-	defer func() { <-s.peerObservations }()
+	ctx, cancel := context.WithTimeout(context.Background(), relayTimeout)
+	defer cancel()
+	select {
+	case s.peerObservations <- struct{}{}:
+		defer func() { <-s.peerObservations }()
+	case <-time.After(maxPeerObservationWait):
+		return nil
+	}
 	// The role may have got a substitute during the wait.
-	frame := invokePeers[grpccodec.Frame](context.Background(), s.role.Load(), methodObserveListing, &grpccodec.Frame{Data: binary.AppendUvarint(nil, target.id)})
+	frame := invokePeers[grpccodec.Frame](ctx, s.role.Load(), methodObserveListing, &grpccodec.Frame{Data: binary.AppendUvarint(nil, target.id)})
 	if frame == nil || len(frame.Data) == 0 {
 		return nil
 	}

@@ -28,20 +28,33 @@ func TestRelaysOfWatchesAreBounded(t *testing.T) {
 		service.role.Store(current)
 		var relays sync.WaitGroup
 		var endedCount atomic.Int64
-		for range 3 * maxPeerObservationCount {
-			relays.Go(func() {
-				service.observePeerIndex(watchTarget{id: 1}, &sunreachv1.Error{Code: "region_unreachable"})
-				endedCount.Add(1)
-			})
+		startRelays := func(relayCount int) {
+			for range relayCount {
+				relays.Go(func() {
+					service.observePeerIndex(watchTarget{id: 1}, &sunreachv1.Error{Code: "region_unreachable"})
+					endedCount.Add(1)
+				})
+			}
 		}
-		if time.Sleep(relayTimeout + time.Millisecond); endedCount.Load() != maxPeerObservationCount {
-			t.Errorf("%d relays have timed out together, expected %d", endedCount.Load(), maxPeerObservationCount)
+		startedAt := time.Now()
+		requireEndedCount := func(elapsed time.Duration, expectedCount int64, description string) {
+			t.Helper()
+			if time.Sleep(time.Until(startedAt.Add(elapsed + time.Millisecond))); endedCount.Load() != expectedCount {
+				t.Errorf("%d relays have ended after %v, expected %d: %s", endedCount.Load(), elapsed, expectedCount, description)
+			}
 		}
-		// The last third is still waiting, and must use this role, whose calls fail at once.
+		startRelays(3 * maxPeerObservationCount)
+		requireEndedCount(maxPeerObservationWait, 2*maxPeerObservationCount, "the waiting relays time out, and only the others call a peer")
+		// These get their slots when the first calls time out.
+		time.Sleep(maxPeerObservationWait / 2)
+		startRelays(maxPeerObservationCount)
+		secondStart := time.Since(startedAt)
+		requireEndedCount(relayTimeout, 3*maxPeerObservationCount, "the first calls time out")
+		time.Sleep(time.Until(startedAt.Add(secondStart + relayTimeout - maxPeerObservationWait/2)))
+		startRelays(maxPeerObservationCount)
+		time.Sleep(time.Millisecond)
 		service.role.Store(&role{world: current.world})
-		if time.Sleep(relayTimeout); endedCount.Load() != 3*maxPeerObservationCount {
-			t.Errorf("%d relays have ended after a change of the peers, expected all %d", endedCount.Load(), 3*maxPeerObservationCount)
-		}
+		requireEndedCount(secondStart+relayTimeout, 5*maxPeerObservationCount, "a call's timeout includes its wait, and a waiting relay uses the new role, whose calls fail at once")
 		relays.Wait()
 	})
 }
