@@ -183,7 +183,7 @@ func (c *Clock) correctSteadyClock(wall hlc.Timestamp) {
 	case !c.hasJoined && (c.bounds.getDistance(steady) > hlc.MaxAutomaticStep || c.steady.GetHeldStep().Abs() > hlc.MaxAutomaticStep && c.IsAccurate()):
 		// A new process continues its cell's time. Otherwise restarting the nodes in turn would accept a step that all were holding.
 		c.steady.Adopt(c.bounds.clamp(steady))
-	case !c.hasStepped && c.monotonic <= c.joinedAt+heldStepLifetime && c.IsAccurate() && c.IsSkewed() && c.isStepHeldByPeer(steady):
+	case !c.hasStepped && c.monotonic <= c.joinedAt+heldStepLifetime && c.IsAccurate() && c.IsSkewed() && c.isStepHeldByPeer():
 		// From cluster version 5 a smaller step can stay held too. The lower bound keeps successive restarts from moving the time ahead.
 		c.steady.Adopt(c.bounds.earliest)
 	}

@@ -3,7 +3,6 @@ package celltime
 import (
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -17,10 +16,10 @@ func (c *Clock) AddHeldStep(node topology.NodeID, step time.Duration) {
 	}
 }
 
-// isStepHeldByPeer reports whether reading is the cell's time plus a step that a peer holds.
-func (c *Clock) isStepHeldByPeer(reading hlc.Timestamp) bool {
+// isStepHeldByPeer reports whether any peer holds a step. Its size is irrelevant, since each clock may have made another.
+func (c *Clock) isStepHeldByPeer() bool {
 	for _, peer := range c.peers {
-		if c.monotonic < peer.heldStepExpiresAt && c.bounds.getDistance(reading.Add(-peer.heldStep)) <= maxClockSkew {
+		if c.monotonic < peer.heldStepExpiresAt {
 			return true
 		}
 	}

@@ -37,12 +37,21 @@ func TestMinorityOfRegionsHoldsItsStepDuringACut(t *testing.T) {
 
 func TestRollingRestartKeepsAShortStepHeld(t *testing.T) {
 	t.Parallel()
-	for _, offset := range []time.Duration{fastClockOffset, -fastClockOffset, 3 * time.Second} {
-		t.Run(fmt.Sprint("offset=", offset), func(t *testing.T) {
+	for _, offsets := range [][3]time.Duration{
+		{fastClockOffset, fastClockOffset, fastClockOffset},
+		{-fastClockOffset, -fastClockOffset, -fastClockOffset},
+		{3 * time.Second, 3 * time.Second, 3 * time.Second},
+		{120 * time.Second, 121 * time.Second, 122 * time.Second},
+		{-120 * time.Second, -60 * time.Second, 0},
+		{30 * time.Second, 120 * time.Second, -60 * time.Second},
+	} {
+		t.Run(fmt.Sprint("offsets=", offsets), func(t *testing.T) {
 			t.Parallel()
 			runDateCasesWithRegions(t, 2, latestVersion, func(_ *testing.T, s *script) {
 				cell := s.machines[:3]
-				setClockOffsets(cell, offset)
+				for index, offset := range offsets {
+					setClockOffsets(cell[index:index+1], offset)
+				}
 				s.runFor(5 * time.Second)
 				for index := range cell {
 					s.restartAfterDowntime(cell[index:index+1], 0, func() {})
