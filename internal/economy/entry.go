@@ -290,7 +290,7 @@ func (s *State) applyParts(encoded []byte) {
 			s.inbox.Accept(part.batch, func(encoded []byte) { s.pushMessage(part.batch.Source, encoded) })
 		case partAcknowledgement:
 			s.executeWindow()
-			s.messages.Outbox.Acknowledge(part.destination, part.lane, part.sequence)
+			s.messages.Acknowledge(part.destination, part.lane, part.sequence)
 		case partChecksumProbe:
 			s.executeWindow()
 			s.sendChecksumProbe(part.destination)

@@ -30,6 +30,8 @@ type Sender struct {
 	local       []byte
 	localOffset int
 	buffer      []byte
+	// deferredCounts is nil until getDeferredCounts is called.
+	deferredCounts map[topology.PlayerID]int
 }
 
 // NewSender returns a sender without an outbox.
@@ -53,7 +55,11 @@ func (s *Sender) CheckCapacity(region topology.RegionID) command.Result {
 func (s *Sender) SendCredit(lane outbox.Lane, credit *Credit) {
 	credit.Version, credit.Epoch, credit.ExternalReference = s.context.Version, s.context.GetMessageEpoch(), s.context.ExternalReference
 	s.buffer = credit.append(s.buffer[:0])
-	s.queueBuffer(s.context.Shards.GetPlayerShard(credit.Recipient), lane, credit.Amounts, nil)
+	if destination := s.context.Shards.GetPlayerShard(credit.Recipient); lane == outbox.LaneMarket && credit.Kind == CreditPlain && credit.TradeID != 0 {
+		s.queueTradeBuffer(destination, credit.Recipient, credit.Amounts)
+	} else {
+		s.queueBuffer(destination, lane, credit.Amounts, nil)
+	}
 }
 
 // SendTransfer is SendCredit in a lane for transfers. Those to an unreachable region
@@ -87,25 +93,44 @@ func (s *Sender) SendRequest(decider topology.ShardID, request *Request) {
 
 // SendSettlement adds the time and region of the decision, and sends settlement to the shard of its player.
 func (s *Sender) SendSettlement(settlement *Settlement) {
+	s.encodeSettlement(settlement)
+	s.queueBuffer(s.context.Shards.GetPlayerShard(settlement.Player), outbox.LaneMarket, settlement.Refund, settlement.Goods)
+}
+
+// SendTradeSettlement is SendSettlement for a request about a trade, which has no Goods.
+func (s *Sender) SendTradeSettlement(settlement *Settlement) {
+	s.encodeSettlement(settlement)
+	s.queueTradeBuffer(s.context.Shards.GetPlayerShard(settlement.Player), settlement.Player, settlement.Refund)
+}
+
+func (s *Sender) encodeSettlement(settlement *Settlement) {
 	settlement.Version, settlement.Epoch = s.context.Version, s.context.GetMessageEpoch()
 	if settlement.RefundKind == 0 {
 		settlement.RefundKind = ledger.KindRefunded
 	}
 	settlement.Result.SetDecision(&s.context.Clock, s.context.Shard.Region())
 	s.buffer = settlement.append(s.buffer[:0])
-	s.queueBuffer(s.context.Shards.GetPlayerShard(settlement.Player), outbox.LaneMarket, settlement.Refund, settlement.Goods)
 }
 
 // SendDecision answers request with result, and returns its amounts.
 func (s *Sender) SendDecision(request *Request, result command.Result) {
-	s.SendSettlement(&Settlement{Player: request.Player, HoldID: request.HoldID, Result: result, Refund: request.Amounts})
+	settlement := Settlement{Player: request.Player, HoldID: request.HoldID, Result: result, Refund: request.Amounts}
+	if isTradeRequest(request.Operation) {
+		s.SendTradeSettlement(&settlement)
+	} else {
+		s.SendSettlement(&settlement)
+	}
 }
 
 // SendNotice sends notice to destination.
 func (s *Sender) SendNotice(destination topology.ShardID, notice *Notice) {
 	notice.Version, notice.Epoch = s.context.Version, s.context.GetMessageEpoch()
 	s.buffer = notice.append(s.buffer[:0])
-	s.queueBuffer(destination, outbox.LaneMarket, nil, nil)
+	if notice.Kind == KindTradeOffer || notice.Kind == KindTradeInvitation {
+		s.queueTradeBuffer(destination, notice.Player, nil)
+	} else {
+		s.queueBuffer(destination, outbox.LaneMarket, nil, nil)
+	}
 }
 
 // SendSetting sends setting to each of destinations, and asks for no acknowledgement.

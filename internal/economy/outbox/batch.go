@@ -32,6 +32,8 @@ const (
 	// The staging lanes hold such a transfer until its lane is known; see staging.go.
 	laneStagingEven
 	laneStagingOdd
+	// LaneDeferred holds the large messages of trades until LaneMarket has room. It needs format.Version5.
+	LaneDeferred
 	// LaneCount is the number of lanes.
 	LaneCount
 )
@@ -41,7 +43,7 @@ func (l Lane) String() string {
 	if l >= LaneCount {
 		return fmt.Sprintf("lane(%d)", uint8(l))
 	}
-	return [LaneCount]string{"market", "transfer", "backlog", "staging_even", "staging_odd"}[l]
+	return [LaneCount]string{"market", "transfer", "backlog", "staging_even", "staging_odd", "deferred"}[l]
 }
 
 // Batch is a range of consecutive messages of one channel.

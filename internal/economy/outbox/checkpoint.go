@@ -98,7 +98,7 @@ func Load(source topology.ShardID, reader kv.Reader) (*Outbox, error) {
 		target.acknowledged, target.last = decoder.ReadUvarint(), decoder.ReadUvarint()
 		target.acknowledgedChecksum = decoder.ReadOptional(checksumTag)
 		loaded.messageCounts[id.getPeer().Region()] += int(target.last - target.acknowledged)
-		if id.getLane().IsStaging() && target.last > target.acknowledged {
+		if id.getLane().isTransferStaging() && target.last > target.acknowledged {
 			loaded.stagedRegions = loaded.stagedRegions.With(id.getPeer().Region())
 		}
 	})

@@ -80,9 +80,9 @@ func (o *Outbox) Append(destination topology.ShardID, lane Lane, message []byte)
 	o.appendedBytes += len(message)
 	o.messageCounts[destination.Region()]++
 	o.markDirty(target)
-	if lane.IsStaging() {
+	if lane.isTransferStaging() {
 		o.stagedRegions = o.stagedRegions.With(destination.Region())
-	} else if !target.isChanged {
+	} else if !target.isChanged && !lane.IsStaging() {
 		target.isChanged = true
 		o.changed = append(o.changed, target)
 	}

@@ -18,7 +18,9 @@ const stagingPeriod = hlc.Timestamp(500 * time.Millisecond / time.Microsecond)
 func GetStagingLane(now hlc.Timestamp) Lane { return laneStagingEven + Lane(now/stagingPeriod&1) }
 
 // IsStaging reports whether the lane's messages wait for another lane instead of being sent.
-func (l Lane) IsStaging() bool { return l == laneStagingEven || l == laneStagingOdd }
+func (l Lane) IsStaging() bool { return l.isTransferStaging() || l == LaneDeferred }
+
+func (l Lane) isTransferStaging() bool { return l == laneStagingEven || l == laneStagingOdd }
 
 // GetStagedRegions returns the destinations of the staged messages.
 func (o *Outbox) GetStagedRegions() topology.RegionSet { return o.stagedRegions }
@@ -40,7 +42,7 @@ func (o *Outbox) ReleaseStaged(previous, now hlc.Timestamp, unreachable topology
 	// Appending can insert channels, so the moves follow the scan.
 	var staged []Channel
 	for candidate := range o.NonEmptyChannels() {
-		if candidate.Lane.IsStaging() {
+		if candidate.Lane.isTransferStaging() {
 			staged = append(staged, candidate)
 		}
 	}

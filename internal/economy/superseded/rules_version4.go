@@ -30,7 +30,7 @@ type untilVersion4 struct {
 	KeepsErasuresInTheirRegion bool
 	// IssuesRoundedSerials leaves a long range of serials among the values that a double rounds.
 	IssuesRoundedSerials bool
-	// LimitsOffersOnlyPerPlayer sends a large offer however much its channel holds.
+	// LimitsOffersOnlyPerPlayer sends, returns and delivers a large offer however much its channel holds.
 	LimitsOffersOnlyPerPlayer bool
 	// OmitsEntryVersions records no version that precedes a change without a ledger entry.
 	OmitsEntryVersions bool

@@ -10,7 +10,6 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/holds"
 	"github.com/sulvane/sunreach/internal/economy/message"
-	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
@@ -81,13 +80,9 @@ func (s *Set) reserveOffer(request *command.Command, party *holdings.Player) com
 // attributes, from filling the window of a channel that others' purchases wait in.
 const maxPendingOfferSizeBytes = 64 << 10
 
-// An offer with over maxSmallOfferSizeBytes of attributes is refused while its channel holds maxOfferChannelSizeBytes,
-// half of its window. So the offers of all players together leave a quarter of it to purchases.
-const maxSmallOfferSizeBytes, maxOfferChannelSizeBytes = 4 << 10, 512 << 10
-
-// exceedsChannelShare takes debits that have passed CheckDebits.
+// exceedsChannelShare reports whether debits, which have passed CheckDebits, are a large offer for a congested channel.
 func (s *Set) exceedsChannelShare(debits []command.Amount, decider topology.ShardID) bool {
-	if s.Superseded.LimitsOffersOnlyPerPlayer || s.Messages.Outbox.GetSizeBytes(decider, outbox.LaneMarket) < maxOfferChannelSizeBytes {
+	if s.Superseded.LimitsOffersOnlyPerPlayer || !s.Messages.IsMarketChannelCongested(decider) {
 		return false
 	}
 	sizeBytes := 0
@@ -96,7 +91,7 @@ func (s *Set) exceedsChannelShare(debits []command.Amount, decider topology.Shar
 			sizeBytes += len(s.Holdings.CopyAttributes(debit.Serial))
 		}
 	}
-	return sizeBytes > maxSmallOfferSizeBytes
+	return sizeBytes > message.MaxSmallOfferSizeBytes
 }
 
 func isUniqueItem(amount command.Amount) bool { return amount.Serial != 0 }
@@ -134,7 +129,7 @@ func (s *Set) decideOffer(request *message.Request) command.Result {
 	if s.lacksOfferView(request) {
 		s.reportOffer(target.Key, party.player, offer)
 	}
-	s.Messages.SendSettlement(&message.Settlement{
+	s.Messages.SendTradeSettlement(&message.Settlement{
 		Player: request.Player, HoldID: request.HoldID, Result: command.NewOfferResult(value.offerVersion), Refund: refund,
 	})
 	return command.Passed

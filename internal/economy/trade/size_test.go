@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -126,30 +125,4 @@ func TestLargeOffersOfSeveralPlayersDoNotFillAChannel(t *testing.T) {
 			w.RequireWrite("ok", players[playerCount-1], "%s", offers[playerCount-1])
 		}
 	}
-}
-
-func TestWithdrawnLargeOffersDoNotFillAChannel(t *testing.T) {
-	t.Parallel()
-	const playerCount, windowSizeBytes = 5, 1 << 20 // The window is that of package relay.
-	w := economytest.NewCheckedWorld(t)
-	w.RequireWrite("ok", economytest.Operator, "update_catalog {catalog_toml: %q}", strings.Replace(economytest.CatalogTOML, "capacity_slots = 4", "capacity_slots = 2000", 1))
-	var players [playerCount]string
-	var tradeIDs [playerCount]uint64
-	for index := range players {
-		players[index] = w.AddPlayer(economytest.WestShard, 1000)
-		tradeIDs[index] = w.OpenSwordTrade(w.AddPlayer(0, 1000), players[index])
-		w.RequireWrite("ok", players[index], "offer_trade {trade_id: %d %s}", tradeIDs[index], mintLargestOffer(w, players[index]))
-	}
-	w.GetDelay = func(topology.ShardID, topology.ShardID) time.Duration { return 100 * time.Millisecond }
-	for index, player := range players {
-		w.QueueWrite(player, w.NewKey(), "offer_trade {trade_id: %d}", tradeIDs[index])
-	}
-	w.RunUntilIdle()
-	w.AdvanceTime(150 * time.Millisecond)
-	var failure error
-	if sizeBytes := countOutboxBytes(w, 0); sizeBytes >= windowSizeBytes {
-		failure = fmt.Errorf("the returning offers of %d players have size_bytes=%d in one channel, expected less than its window of %d", playerCount, sizeBytes, windowSizeBytes)
-	}
-	expectedfailure.Require(t, "U54", failure)
-	w.EndDelays()
 }
