@@ -17,7 +17,7 @@ import (
 )
 
 // An entry is a cluster version, a timestamp, the set of unreachable regions,
-// and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag, a partGap, a partRefusal,
+// and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag, a partGap, a partFailover, a partRefusal,
 // the added regions, the stalled and nearly full shards and the channel positions apply first. Without a partCellTime, the cell time is the timestamp.
 const entryHeaderSizeBytes = 11
 
@@ -40,6 +40,7 @@ const (
 	partRefusedBid
 	partNearlyFullShard
 	partReceiptEvidence
+	partFailover
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -124,6 +125,9 @@ func (b *EntryBuilder) AddCellTime(entryTime hlc.EntryTime) {
 	if entryTime.FollowsGap {
 		b.parts = append(b.parts, partGap)
 	}
+	if entryTime.FollowsFailover {
+		b.parts = append(b.parts, partFailover)
+	}
 	if entryTime.RefusesWrites {
 		b.parts = append(b.parts, partRefusal)
 	}
@@ -189,7 +193,11 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	}
 	s.messages.Outbox.ReleaseStaged(previousTime, s.context.Clock.Now, s.context.Unreachable)
 	s.pruneArchive()
+	previousCutoff := s.context.OpenClock.Cutoff
 	s.listings.BeginEntry(previousTime, s.context.OpenClock.Advance(s.context.Clock.Now, s.context.FollowsGap || transition.IsRestore))
+	if s.context.FollowsFailover {
+		s.listings.BeginFailoverWindow(previousCutoff)
+	}
 	s.drops.BeginEntry(transition)
 	s.orders.Books.BeginEntry()
 	for _, added := range checked.addedRegions {
@@ -264,7 +272,7 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		p.listingID = decoder.ReadUvarint()
 	case partReceiptEvidence:
 		p.evidence = decoder.ReadBytes()
-	case partGap, partRefusal:
+	case partGap, partFailover, partRefusal:
 	default:
 		decoder.Fail()
 	}

@@ -65,6 +65,9 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 		if part.tag == partGap {
 			checked.time.FollowsGap = true
 		}
+		if part.tag == partFailover {
+			checked.time.FollowsFailover = true
+		}
 		if part.tag == partRefusal {
 			checked.time.RefusesWrites = true
 		}
@@ -148,6 +151,9 @@ func omitLaterTimeFields(entryTime hlc.EntryTime, version format.Version) hlc.En
 		fallthrough
 	case format.Version3:
 		entryTime.FollowsGap, entryTime.RefusesWrites = false, false
+		fallthrough
+	case format.Version4:
+		entryTime.FollowsFailover = false
 	}
 	return entryTime
 }

@@ -42,6 +42,8 @@ type EntryTime struct {
 	// FollowsGap says that the previous entry is over MaxEntryInterval old by the leader's
 	// monotonic clock, or that the leader has received no entry since its start.
 	FollowsGap bool
+	// FollowsFailover says that the entry is its leader's first, and follows no such gap.
+	FollowsFailover bool
 	// RefusesWrites says that the leader has refused all players' writes for over MaxEntryInterval, because disks are nearly full.
 	RefusesWrites bool
 }

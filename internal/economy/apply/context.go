@@ -88,6 +88,8 @@ type Context struct {
 	LatestTime hlc.Timestamp
 	// FollowsGap says that the shard did not serve since PreviousTime, by the cell's time or by its leader's monotonic clock.
 	FollowsGap bool
+	// FollowsFailover is that of the current entry's hlc.EntryTime.
+	FollowsFailover bool
 	// RefusesWrites is that of the current entry's hlc.EntryTime.
 	RefusesWrites bool
 	// Caller and Evidence are the current command's, and nil while a message is applied.

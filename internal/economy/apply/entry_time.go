@@ -22,6 +22,6 @@ func (c *Context) AdvanceClock(entry hlc.EntryTime) {
 	c.PreviousTime = c.Clock.Now
 	c.Clock.Advance(entry)
 	c.LatestTime = max(c.Clock.Now, entry.CellTime.Add(entry.MaxLag))
-	c.RefusesWrites = entry.RefusesWrites
+	c.FollowsFailover, c.RefusesWrites = entry.FollowsFailover, entry.RefusesWrites
 	c.FollowsGap = entry.FollowsGap || c.PreviousTime != 0 && c.Clock.Now.Sub(c.PreviousTime) > hlc.MaxEntryInterval
 }

@@ -79,6 +79,7 @@ type Listings struct {
 	prices   priceHistory
 	facts    factCache
 	removals deferredRemovals
+	failover failoverWindow
 	// rules is current, unless the shard has an earlier cluster version.
 	rules   deadlineRules
 	current openTimeRules
@@ -91,7 +92,7 @@ type Listings struct {
 	RefusedBidTargets []uint64
 	// reportedBidTargets has those on which the current entry has refused one.
 	reportedBidTargets []uint64
-	// HasProlongedAuction says that a refused bid has ever moved a deadline of the shard.
+	// HasProlongedAuction says that a refused bid or a failover has ever moved a deadline of the shard.
 	HasProlongedAuction bool
 }
 

@@ -194,6 +194,9 @@ func (o *openTimeRules) expireListing(target *Row) {
 		o.completeRemoval(o.removals.takeRemoval(target.Key))
 		return
 	}
+	if o.prolongAfterFailover(target) {
+		return
+	}
 	var delay opentime.Time
 	if target.Value.DropID != 0 && !target.Value.hasWinningBid() {
 		delay = o.Drops.GetExpiryDelay(target.Key)

@@ -9,7 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/opentime"
 )
 
-// refusedBidRetryPeriod is the open time that an auction has left, at least, when it hears of a refused bid.
+// refusedBidRetryPeriod is the open time that an auction has left, at least, when it hears of a refused bid, and after a failover.
 const refusedBidRetryPeriod = opentime.Time(2 * time.Second / time.Microsecond)
 
 // prolongedKey exists if Listings.HasProlongedAuction is set.
@@ -31,18 +31,26 @@ func (l *Listings) reportRefusedBidOnce(listingID uint64) {
 	}
 }
 
-// applyRefusedBid keeps only that auction open for the retry, and at most opentime.MaxCutoffLag beyond the cap on its extensions.
+// applyRefusedBid keeps only that auction open for the retry.
 func (l *Listings) applyRefusedBid(notice *message.Notice) error {
 	target := l.ExpireIfDue(notice.Target)
 	if target == nil || !target.Value.IsAuction() {
 		return nil
 	}
 	l.RefusedBidTargets = append(l.RefusedBidTargets, notice.Target)
-	retryEnd := l.current.getStopwatch(&target.Value).GetElapsed(l.OpenClock.Now) + refusedBidRetryPeriod
-	if deadline := min(retryEnd, opentime.Time(target.Value.latestDeadline)+opentime.MaxCutoffLag); deadline > target.Value.getDeadline() {
-		l.current.moveDeadline(l.rows.Edit(target), deadline)
-		l.publishListing(&target.Value, nil)
-		l.HasProlongedAuction = true
-	}
+	l.current.prolongAuction(target, refusedBidRetryPeriod)
 	return nil
+}
+
+// prolongAuction keeps target open for period, but at most opentime.MaxCutoffLag beyond the cap on its extensions. It reports whether that moves the deadline.
+func (o *openTimeRules) prolongAuction(target *Row, period opentime.Time) bool {
+	elapsed := o.getStopwatch(&target.Value).GetElapsed(o.OpenClock.Now)
+	deadline := min(elapsed+period, opentime.Time(target.Value.latestDeadline)+opentime.MaxCutoffLag)
+	if deadline <= target.Value.getDeadline() {
+		return false
+	}
+	o.moveDeadline(o.rows.Edit(target), deadline)
+	o.publishListing(&target.Value, nil)
+	o.HasProlongedAuction = true
+	return true
 }

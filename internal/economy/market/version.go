@@ -69,7 +69,7 @@ func (d deadlineRecords) VisitRecords(visit func(key, value []byte)) {
 	if d.listings.outages.visitRecord(visit); d.listings.Version >= format.Version4 {
 		d.listings.current.sweep.visitRecord(visit)
 	}
-	if d.listings.HasProlongedAuction {
+	if d.listings.failover.visitRecord(visit); d.listings.HasProlongedAuction {
 		visit(prolongedKey, wire.AppendBool(nil, true))
 	}
 }
@@ -82,6 +82,8 @@ func (d deadlineRecords) LoadRecord(key []byte, decoder *wire.Decoder) {
 		d.listings.current.sweep.loadRecord(decoder)
 	case string(prolongedKey[len(outagesKey):]):
 		d.listings.HasProlongedAuction = decoder.ReadBool()
+	case string(failoverKey[len(outagesKey):]):
+		d.listings.failover.loadRecord(decoder)
 	default:
 		decoder.Fail()
 	}

@@ -56,7 +56,7 @@ func (s *Sequencer) advanceTime() hlc.EntryTime {
 	}
 	next := s.node.Time.DateEntry(position)
 	next.MaxLag, next.FollowsGap = s.replica.Worker.GetMaxTimeLag(next.CellTime), s.isAfterGap()
-	next.RefusesWrites = s.updateRefusal()
+	next.FollowsFailover, next.RefusesWrites = s.lastProposedAt == 0 && !next.FollowsGap, s.updateRefusal()
 	if s.timestamp = next.Timestamp; next.Continuity == hlc.Accepted || next.CellTime > s.cellTime {
 		s.cellTime = next.CellTime
 	}

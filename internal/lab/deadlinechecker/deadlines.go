@@ -94,6 +94,22 @@ func (c *countdown) delayExpiry(state dropState, listing market.Listing) bool {
 	return true
 }
 
+// prolongAuction keeps an auction open for period, within the bound that refused bids and failovers share.
+func (c *countdown) prolongAuction(listing market.Listing, period time.Duration) {
+	maxExtension := time.Duration(listing.Auction.MaxExtensionMilliseconds)*time.Millisecond + maxGraceDuration
+	c.deadline = max(c.deadline, min(c.accepted+period, c.deadlineBeforeExtension+maxExtension))
+}
+
+// delayAfterFailover moves the deadline of a due auction if current is shortly after a failover, and reports whether it stays open.
+func (o *Observer) delayAfterFailover(timer *countdown, current *entry, listing market.Listing) bool {
+	if !listing.IsAuction() || current.openTime >= current.failoverEnd {
+		return false
+	}
+	o.countCase("close_after_failover")
+	timer.prolongAuction(listing, current.failoverEnd-current.openTime)
+	return timer.deadline > timer.accepted
+}
+
 func hasWinner(listing market.Listing) bool {
 	return listing.HighestBid > 0 && listing.HighestBid >= listing.Auction.ReservePrice
 }
@@ -207,15 +223,14 @@ func (o *Observer) checkListingDeadline(log *timeline, changes []listingChange, 
 		previous, current, before := &log.entries[index-1], &log.entries[index], listing
 		isDue := false
 		if len(changes) == 0 || changes[0].Version != log.listings[listing.ID][0].Version {
-			isDue = timer.advance(previous, current) && !timer.delayExpiry(previous.drops[timer.dropID], before)
+			isDue = timer.advance(previous, current) && !o.delayAfterFailover(timer, current, before) && !timer.delayExpiry(previous.drops[timer.dropID], before)
 			timer.applyReschedule(log, index)
 		}
 		for ; len(changes) > 0 && changes[0].entryIndex == index; changes = changes[1:] {
 			listing = changes[0].Listing
 		}
 		if slices.Contains(current.refusedBidTargets, listing.ID) {
-			maxExtension := time.Duration(listing.Auction.MaxExtensionMilliseconds)*time.Millisecond + maxGraceDuration
-			timer.deadline = max(timer.deadline, min(timer.accepted+bidRetryPeriod, timer.deadlineBeforeExtension+maxExtension))
+			timer.prolongAuction(listing, bidRetryPeriod)
 		}
 		switch {
 		case isDue:

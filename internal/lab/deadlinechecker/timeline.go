@@ -23,7 +23,7 @@ const (
 	maxEntryInterval = time.Second
 	gracePeriod      = 10 * time.Second
 	maxGraceDuration = time.Minute
-	// bidRetryPeriod follows a refused bid, for at most maxGraceDuration.
+	// bidRetryPeriod follows a refused bid or a failover, for at most maxGraceDuration.
 	bidRetryPeriod = 2 * time.Second
 	// timerInterval is the cell time in which a shard settles at least one due object.
 	timerInterval = time.Second / 4000
@@ -70,6 +70,8 @@ type entry struct {
 	drawCutoff, drawGraceEnd time.Duration
 	// elapsed is the open time since the previous entry, and openTime the sum of that. No deadline is due before graceEnd.
 	elapsed, openTime, cutoff, graceEnd time.Duration
+	// failoverEnd is the open time until which the last failover prolongs auctions.
+	failoverEnd time.Duration
 	// backlogStart is the cell time of the last entry that left no due timer, or zero if this entry left none.
 	backlogStart hlc.Timestamp
 
@@ -118,6 +120,9 @@ func (t *timeline) appendEntry(view economy.View, output *economy.Output, trueTi
 	next.limitsGracePeriods = view.Version < format.Version5
 	if next.advanceOpenTime(previous); maps.Equal(next.drops, previous.drops) {
 		next.drops = previous.drops
+	}
+	if next.failoverEnd = previous.failoverEnd; view.FollowsFailover {
+		next.failoverEnd = next.openTime + bidRetryPeriod
 	}
 	if timer, exists := view.Timers.FindEarliest(0); exists && timer.Deadline <= next.cellTime {
 		next.backlogStart = cmp.Or(previous.backlogStart, previous.cellTime)

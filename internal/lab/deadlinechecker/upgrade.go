@@ -44,7 +44,8 @@ func (o *Observer) checkUpgradedDeadline(log *timeline, life lifetime, timer *co
 		if !current.hasOpenTime {
 			earlierTime = max(0, current.cellTime.Sub(start))
 		} else if index > life.firstIndex {
-			isDue := timer.advance(previous, current)
+			isProlonged := !timer.isDraw && timer.changes[0].IsAuction() && current.openTime < current.failoverEnd
+			isDue := timer.advance(previous, current) && !isProlonged
 			if timer.applyReschedule(log, index); isDue && index < life.lastIndex && !current.mayDeferSettlement() && timer.accepted > timer.deadline+maxExtension+earlierTime {
 				o.addViolation("long-auction", log, "%s is open after %v, with accepted_time=%v since the upgrade and duration=%v", life.name, current, timer.accepted, timer.duration)
 				return
