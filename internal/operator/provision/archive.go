@@ -35,6 +35,8 @@ func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archi
 	var opened *archive.Archive
 	// mayLackLocation means that no file is left which every release updates.
 	var mayLackLocation bool
+	var shards []topology.ShardID
+	startedAt := hlc.FromTime(time.Now())
 	err := d.changeSharedFile(archive.SettingsFileName, func(world *topology.World) (forAuthority, forNodes savedFile, err error) {
 		settings, err := archive.LoadSettings(d.GetArchiveSettingsPath())
 		isMissing := errors.Is(err, fs.ErrNotExist)
@@ -45,6 +47,7 @@ func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archi
 		} else if settings.Epoch != world.Epoch {
 			return nil, nil, fmt.Errorf("%s has epoch=%d, but the world has epoch=%d; move the file away", d.GetArchiveSettingsPath(), settings.Epoch, world.Epoch)
 		}
+		shards = world.Regions.ListShards()
 		copies, isSecondCopy := d.listArchiveSettingsCopies(world)
 		candidates, mayLackLocation = selectPreviousArchiveSettings(settings, copies), isMissing && isSecondCopy && d.hasMovedNode(world)
 		if isMissing && len(candidates) > 0 {
@@ -56,8 +59,6 @@ func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archi
 		if err := change(&settings); err != nil {
 			return nil, nil, err
 		}
-		// This precedes the change, after which the nodes upload elsewhere.
-		mayLackLocation = mayLackLocation && (len(candidates) == 0 || !archive.HasRecentUpload(ctx, candidates[0], world, hlc.FromTime(time.Now())))
 		if opened, err = archive.Open(settings); err != nil || !settings.IsEnabled {
 			return settings, settings, err
 		}
@@ -80,14 +81,14 @@ func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archi
 	saveErr := opened.GetSettings().Save(filepath.Join(d.getAuthorityPath(), lastArchiveSettingsName))
 	if mayLackLocation && len(candidates) == 0 {
 		warn(errUnknownPreviousArchive)
-	} else if mayLackLocation {
-		warn(fmt.Errorf("only %s names the previous location=%q, to which no node is uploading. If an earlier release has changed the archive since, %s",
-			lastArchiveSettingsName, candidates[0].Location, unknownLocationAdvice))
 	}
 	for _, previous := range candidates {
 		if err := opened.RetirePrevious(ctx, previous); err != nil {
 			warn(fmt.Errorf("neither a node nor a restore with an earlier archive.toml can notice the change, so check `sunreach status` "+
 				"after copying the file, and repeat this command once that location is available: %w", err))
+		} else if mayLackLocation && !archive.HasRecentUpload(ctx, previous, shards, startedAt) {
+			warn(fmt.Errorf("only %s names the previous location=%q, to which no node was uploading. If an earlier release has changed the archive since, %s",
+				lastArchiveSettingsName, previous.Location, unknownLocationAdvice))
 		}
 	}
 	return saveErr

@@ -214,10 +214,10 @@ func (s unionStore) List(ctx context.Context, directory, startAfter string) ([]s
 	return slices.Compact(names), nil
 }
 
-// HasRecentUpload reports whether the location of settings is readable, and a shard of world has uploaded to it within stallTimeout before now.
-func HasRecentUpload(ctx context.Context, settings Settings, world *topology.World, now hlc.Timestamp) bool {
+// HasRecentUpload reports whether the location of settings is readable, and one of shards has uploaded to it since stallTimeout before now.
+func HasRecentUpload(ctx context.Context, settings Settings, shards []topology.ShardID, now hlc.Timestamp) bool {
 	opened, err := openReachable(ctx, settings, predecessorTimeout)
-	return err == nil && slices.ContainsFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool {
+	return err == nil && slices.ContainsFunc(shards, func(shard topology.ShardID) bool {
 		var recent []segment
 		if err == nil {
 			recent, err = opened.listSegments(ctx, shard, Position{Timestamp: now.Add(-stallTimeout)}.String())
