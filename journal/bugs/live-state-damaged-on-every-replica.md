@@ -60,12 +60,11 @@ The second attempt's measurement was too pessimistic. It compared whole blocks, 
 **Cost.** 4 bytes of memory a row, and one hash for each row that is written or loaded. `BenchmarkLoad` took 1,272 to 1,430 ns a player before and 1,028 to 1,531 after, on a machine too busy to show a difference. The time of a checkpoint was not measured.
 
 **Still open.** The salvage refuses if a lost row differs in every peer's checkpoint, which is likely for a whole missing file of a busy shard. It also refuses a gap in the records that are no rows,
-such as the header, the outbox and the drops, and a checkpoint from before version 5. If only one replica recovers, the shard needs an `override`.
+such as the header, the outbox and the drops, and a checkpoint from before version 5.
 
-**Left to try.** Replay the log from an inexact earlier merge to produce candidates, which the checksum makes safe. Let the other replicas take the state of the one that has recovered, with their own logs.
+**Left to try.** Replay the log from an inexact earlier merge to produce candidates, which the checksum makes safe.
 
 **Tests.** `TestReplicasWithDifferentDamageToUnchangedLiveStateRecover` fails without the fix. The economy's test world compares the checksum with the stored rows at each restart.
 `TestReplicasWithDifferentDamageToLiveStateRecover` now loses registers that have changed between the checkpoints, and is expected to fail.
 
-**fixes14b-1.** A tester, a model, damaged listings while the only load cancelled them, and no replica recovered in 3 of 3 runs. An earlier peer's gap also has the rows that this replica has removed since, so each candidate fails the checksum.
-Left to try: applying the replica's own tombstones to the candidates.
+[fixes14b-1](fixes14b-1-removed-rows-defeat-the-salvage.md) added the replica's own removals to the candidates, and lets the others continue from the first replica that recovers.

@@ -114,8 +114,10 @@ type NodeStatus struct {
 	// Why the node cannot write its topology to its world_file. It retries every second.
 	TopologySaveError string `protobuf:"bytes,511,opt,name=topology_save_error,json=topologySaveError,proto3" json:"topology_save_error,omitempty"`
 	// The node has verified its live state since its start, but not yet all of its history. It serves meanwhile, but no other disk of its cell may fail.
-	HistoryUnverified bool          `protobuf:"varint,512,opt,name=history_unverified,json=historyUnverified,proto3" json:"history_unverified,omitempty"`
-	Links             []*LinkStatus `protobuf:"bytes,11,rep,name=links,proto3" json:"links,omitempty"`
+	HistoryUnverified bool `protobuf:"varint,512,opt,name=history_unverified,json=historyUnverified,proto3" json:"history_unverified,omitempty"`
+	// The node has a salvage-N or corrupt-N directory, whose log may have writes that no running replica has.
+	HasSalvageCopy bool          `protobuf:"varint,561,opt,name=has_salvage_copy,json=hasSalvageCopy,proto3" json:"has_salvage_copy,omitempty"`
+	Links          []*LinkStatus `protobuf:"bytes,11,rep,name=links,proto3" json:"links,omitempty"`
 	// Requests that this node received from clients, by result code.
 	WriteCounts    []*CodeCount `protobuf:"bytes,12,rep,name=write_counts,json=writeCounts,proto3" json:"write_counts,omitempty"`
 	ReadCount      uint64       `protobuf:"varint,13,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
@@ -337,6 +339,13 @@ func (x *NodeStatus) GetTopologySaveError() string {
 func (x *NodeStatus) GetHistoryUnverified() bool {
 	if x != nil {
 		return x.HistoryUnverified
+	}
+	return false
+}
+
+func (x *NodeStatus) GetHasSalvageCopy() bool {
+	if x != nil {
+		return x.HasSalvageCopy
 	}
 	return false
 }
@@ -2792,7 +2801,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"omitTotals\x12.\n" +
 	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\x122\n" +
 	"\x15include_supply_counts\x18\x03 \x01(\bR\x13includeSupplyCounts\x12&\n" +
-	"\x0echannel_shards\x18\xc0\x02 \x03(\rR\rchannelShards\"\x97\x18\n" +
+	"\x0echannel_shards\x18\xc0\x02 \x03(\rR\rchannelShards\"\xc2\x18\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -2809,7 +2818,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	" \x03(\v2\x1a.sunreach.v1.ReplicaStatusR\breplicas\x12.\n" +
 	"\x12unconfirmed_shards\x18\xfe\x03 \x03(\rR\x11unconfirmedShards\x12/\n" +
 	"\x13topology_save_error\x18\xff\x03 \x01(\tR\x11topologySaveError\x12.\n" +
-	"\x12history_unverified\x18\x80\x04 \x01(\bR\x11historyUnverified\x12-\n" +
+	"\x12history_unverified\x18\x80\x04 \x01(\bR\x11historyUnverified\x12)\n" +
+	"\x10has_salvage_copy\x18\xb1\x04 \x01(\bR\x0ehasSalvageCopy\x12-\n" +
 	"\x05links\x18\v \x03(\v2\x17.sunreach.v1.LinkStatusR\x05links\x129\n" +
 	"\fwrite_counts\x18\f \x03(\v2\x16.sunreach.v1.CodeCountR\vwriteCounts\x12\x1d\n" +
 	"\n" +

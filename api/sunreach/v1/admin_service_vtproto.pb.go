@@ -148,6 +148,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.HasSalvageCopy {
+		i--
+		if m.HasSalvageCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.HistoryUnverified {
 		i--
 		if m.HistoryUnverified {
@@ -2932,6 +2944,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.HistoryUnverified {
 		n += 3
 	}
+	if m.HasSalvageCopy {
+		n += 3
+	}
 	if m.HasSymmetricTokenKey {
 		n += 3
 	}
@@ -5595,6 +5610,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HistoryUnverified = bool(v != 0)
+		case 561:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSalvageCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSalvageCopy = bool(v != 0)
 		case 1590:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasSymmetricTokenKey", wireType)
@@ -11981,6 +12016,26 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HistoryUnverified = bool(v != 0)
+		case 561:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSalvageCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSalvageCopy = bool(v != 0)
 		case 1590:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasSymmetricTokenKey", wireType)

@@ -42,9 +42,23 @@ func (s *WorldStatus) addCellRecovery(cell *topology.Cell, replicas map[topology
 		}
 	}
 	// No override gives one of two voters a quorum while the other is only silent.
-	if !lacksRequiredNode && len(s.listBlockedReplicas(cell, replicas)) > 0 {
+	// An override of the cell would also discard the logs of the replicas that are being salvaged.
+	blocked := s.listBlockedReplicas(cell, replicas)
+	if !lacksRequiredNode && len(blocked) > 0 && !slices.ContainsFunc(blocked, func(replica replicaReport) bool {
+		return len(listSalvagingNodes(replicas[topology.ShardID(replica.Shard)])) > 0
+	}) {
 		s.addProblem("cell %s has blocked replicas. Start the nodes that they wait for. If those cannot return, run `sunreach override --cell %[1]s --accept-data-loss`", cell.Name)
 	}
+}
+
+// listSalvagingNodes returns the names of the nodes that have no state of a shard with replicas, but may have its log in a salvage copy.
+func listSalvagingNodes(replicas []replicaReport) (names []string) {
+	for _, replica := range replicas {
+		if replica.State == "joining" && replica.node.Status.GetHasSalvageCopy() {
+			names = append(names, replica.node.Name)
+		}
+	}
+	return names
 }
 
 // findMostAdvancedReplica returns the one with the highest applied index, or nil.

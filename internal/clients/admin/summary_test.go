@@ -125,6 +125,23 @@ func TestNoOverrideIsAdvisedWhileOneOfTwoVotersIsSilent(t *testing.T) {
 	}
 }
 
+func TestNoOverrideIsAdvisedWhilePeersSalvageTheirReplicas(t *testing.T) {
+	t.Parallel()
+	for _, hasSalvageCopy := range []bool{false, true} {
+		world, reports := createHealthyReports(t)
+		reports[3].Status.Replicas[0].State, reports[3].Status.Replicas[0].BlockedReason = "quarantined", "it has the most complete log"
+		for _, report := range reports[4:] {
+			report.Status.Replicas[0].State, report.Status.HasSalvageCopy = "joining", hasSalvageCopy
+		}
+		problems := strings.Join(SummarizeStatus(world, reports).Problems, "\n")
+		for text, isExpected := range map[string]bool{"sunreach override": !hasSalvageCopy, "most complete log": !hasSalvageCopy, "may have later writes": hasSalvageCopy} {
+			if strings.Contains(problems, text) != isExpected {
+				t.Errorf("has_salvage_copy=%t: problems=%q, expected has_text=%t for %q", hasSalvageCopy, problems, isExpected, text)
+			}
+		}
+	}
+}
+
 func TestKeyThatAnotherNodeHasRetiredIsAProblem(t *testing.T) {
 	world, reports := createHealthyReports(t)
 	for _, report := range reports {

@@ -15,30 +15,26 @@ import (
 
 // damagedCheckpoint is that of a discarded replica, as far as a salvage copy has it. It is used off the event loop.
 type damagedCheckpoint struct {
-	layout     replicastore.HistoryLayout
-	shard      topology.ShardID
-	generation uint16
-	metadata   replicastore.Metadata
-	checksums  *replicastore.Checksums
+	layout    replicastore.HistoryLayout
+	shard     topology.ShardID
+	metadata  replicastore.Metadata
+	checksums *replicastore.Checksums
 	// intact has the readable records in loaded: the live state, the unsealed history and gaps. copied has the others.
 	intact *kv.Memory
 	loaded kv.Ranges
 	copied kv.Reader
 	// Loading reads rowGaps and unsealedGaps. gaps also has the sealed ones that share a checksum with those.
 	rowGaps, unsealedGaps, gaps kv.Ranges
+	// removals deletes the rows in rowGaps that the replica is known to have removed. An earlier checkpoint still has them.
+	removals kv.Batch
 }
 
-// readDamagedCheckpoint returns the shard's latest checkpoint in the salvage copies, or nil if there is none with a gap that loading reads.
-func (s *salvageStep) readDamagedCheckpoint() (*damagedCheckpoint, error) {
-	replicas, err := s.listReplicas()
-	if len(replicas) == 0 {
-		return nil, err
-	}
-	replica, layout := replicas[0], s.config.History
-	d := &damagedCheckpoint{
+// readDamagedCheckpoint returns the checkpoint of replica, or nil if it has no gap that loading reads.
+func (s *salvageStep) readDamagedCheckpoint(replica *salvagedReplica) (d *damagedCheckpoint, err error) {
+	layout := s.config.History
+	d = &damagedCheckpoint{
 		layout: layout, shard: s.shard, metadata: replica.metadata, intact: kv.NewMemory(), copied: &replicastore.Reader{Source: exactReader{replica.source}, Prefix: replica.prefix},
 	}
-	_, d.generation = replicastore.ParsePrefix(replica.prefix)
 	if d.checksums, err = replicastore.LoadChecksums(layout, d.copied); d.checksums == nil {
 		return nil, cmp.Or(err, errors.New("its checkpoint has no checksums"))
 	}
@@ -48,6 +44,10 @@ func (s *salvageStep) readDamagedCheckpoint() (*damagedCheckpoint, error) {
 		return nil, err
 	} else if unverifiable := d.rowGaps.Subtract(layout.ListRowRanges(s.shard)...); len(unverifiable) > 0 {
 		return nil, fmt.Errorf("its live state has a gap in keys=%x, which have no checksum", unverifiable[0])
+	}
+	for _, keys := range d.rowGaps {
+		// A missing removal only fails the checksum, so an error does not end the salvage.
+		_ = replica.source.ScanDeleted(replicastore.AddPrefix(replica.prefix, keys), func(key []byte) { d.removals.Delete(key[kv.ReplicaPrefixSizeBytes:]) })
 	}
 	sealed, err := layout.ListSealedRanges(d.intact)
 	if err != nil {
@@ -89,7 +89,7 @@ func (d *damagedCheckpoint) mergeRecords(received []peerRecords) (kv.Reader, err
 }
 
 // mergeRows returns a copy of d.intact whose rowGaps are filled. The peers' checkpoints are of other entries,
-// and a row that is readable in a gap may be an outdated version, so it tries each order of precedence.
+// and a row or a removal that is readable in a gap may be outdated, so it tries each order of precedence.
 func (d *damagedCheckpoint) mergeRows(received []peerRecords) (*kv.Memory, error) {
 	if len(d.rowGaps) == 0 {
 		return d.intact.Clone(), nil
@@ -112,12 +112,18 @@ func (d *damagedCheckpoint) mergeRows(received []peerRecords) (*kv.Memory, error
 	}
 	// In each candidate, a later batch overwrites the earlier ones.
 	candidates, peers := [][]*kv.Batch{{own}}, slices.Sorted(maps.Keys(rowsByPeer))
+	addCandidates := func(peerRows ...*kv.Batch) {
+		if candidates = append(candidates, slices.Concat(peerRows, []*kv.Batch{own})); d.removals.SizeBytes() > 0 {
+			candidates = append(candidates, slices.Concat(peerRows, []*kv.Batch{&d.removals, own}))
+		}
+	}
 	for _, peer := range peers {
 		rows := rowsByPeer[peer]
-		candidates = append(candidates, []*kv.Batch{rows}, []*kv.Batch{rows, own}, []*kv.Batch{own, rows})
+		candidates = append(candidates, []*kv.Batch{rows}, []*kv.Batch{own, rows})
+		addCandidates(rows)
 		for _, other := range peers {
 			if other != peer {
-				candidates = append(candidates, []*kv.Batch{rowsByPeer[other], rows, own})
+				addCandidates(rowsByPeer[other], rows)
 			}
 		}
 	}

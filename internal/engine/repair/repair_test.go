@@ -250,6 +250,8 @@ func (c intactCopy) ScanIntact(keys kv.Range, visit func(key, value []byte) bool
 	return gaps, err
 }
 
+func (intactCopy) ScanDeleted(kv.Range, func([]byte)) error { return nil }
+
 func TestSalvageCopyRestoresWhatEveryStoreHasLost(t *testing.T) {
 	t.Parallel()
 	cell := newTestCell(t)

@@ -13,7 +13,7 @@ import (
 // maxMergedBytes bounds the records that one attempt of a stateSalvage takes from its peers.
 const maxMergedBytes = 512 << 20
 
-// SalvagedState is the exact checkpoint of a discarded replica, without its sealed history.
+// SalvagedState is the exact checkpoint of a discarded replica, or a peer's that is not earlier, without its sealed history.
 type SalvagedState struct {
 	Shard      topology.ShardID
 	Generation uint16
@@ -22,19 +22,24 @@ type SalvagedState struct {
 }
 
 // stateSalvage completes the checkpoint of a discarded replica while no leader can send a snapshot. An attempt
-// requests the checkpoint's gaps from each peer, and merges them in memory. It stores nothing.
+// requests the checkpoint's gaps from each peer, and merges them in memory. If that fails, it
+// downloads the checkpoint of a peer that has one. It stores nothing.
 type stateSalvage struct {
 	replica *Replica
 	// The next attempt starts at dueAt, which is zero until the first tick.
 	dueAt, delay time.Duration
 	// isBusy is set while a task runs, and for good once the salvage has a result or cannot get one.
-	isBusy  bool
-	damaged *damagedCheckpoint
+	isBusy bool
+	// discarded is nil until the salvage copies have been read. damaged stays nil if no merge can be verified.
+	discarded *salvagedReplica
+	damaged   *damagedCheckpoint
 	// scan is nil between attempts. received has its responses, of receivedBytes.
 	scan          *peerScan
 	received      []peerRecords
 	receivedBytes int
-	result        *SalvagedState
+	// download follows a failed merge.
+	download *checkpointDownload
+	result   *SalvagedState
 }
 
 // peerRecords is the content of one response.
@@ -72,23 +77,38 @@ func (r *Replica) tickStateSalvage() {
 func (s *stateSalvage) scheduleAttempt() {
 	s.delay = min(max(2*s.delay, minSalvageDelay), maxSalvageDelay)
 	s.dueAt, s.scan, s.received, s.receivedBytes = s.replica.node.getTime()+s.delay, nil, nil, 0
+	s.download = nil
 }
 
 func (s *stateSalvage) advance() {
 	r := s.replica
 	switch {
 	case s.isBusy || r.node.getTime() < s.dueAt:
-	case s.damaged == nil:
+	case s.discarded == nil:
 		s.readCheckpoint()
+	case s.download != nil:
+		s.download.advance()
+	case s.damaged == nil:
+		s.startDownload(s.listPeers())
 	case s.scan == nil:
-		peers := slices.DeleteFunc(replicastore.ListNodes(s.damaged.metadata.Configuration.ListMembers()), func(node topology.NodeID) bool {
-			return node == r.node.config.Node || !slices.Contains(r.group.GetState().Placement, node)
-		})
-		s.scan = new(newPeerScan(r, ModeSalvaged, peers, s.damaged.gaps))
+		s.scan = new(newPeerScan(r, ModeSalvaged, s.listPeers(), s.damaged.gaps))
 		s.advance()
 	case s.receivedBytes > maxMergedBytes || s.scan.sendDueRequest(s.damaged.gaps, 0):
 		s.mergeRecords()
 	}
+}
+
+func (s *stateSalvage) listPeers() []topology.NodeID {
+	r := s.replica
+	return slices.DeleteFunc(replicastore.ListNodes(s.discarded.metadata.Configuration.ListMembers()), func(node topology.NodeID) bool {
+		return node == r.node.config.Node || !slices.Contains(r.group.GetState().Placement, node)
+	})
+}
+
+func (s *stateSalvage) setResult(metadata replicastore.Metadata, checkpoint kv.Reader) {
+	_, generation := replicastore.ParsePrefix(s.discarded.prefix)
+	s.scheduleAttempt()
+	s.isBusy, s.result = true, &SalvagedState{s.replica.shard, generation, metadata, checkpoint}
 }
 
 // runTask calls done with work's error, unless the salvage has been cancelled.
@@ -105,24 +125,34 @@ func (s *stateSalvage) runTask(work func() error, done func(error)) {
 	})
 }
 
+// readCheckpoint reads the shard's latest checkpoint in the salvage copies.
 func (s *stateSalvage) readCheckpoint() {
+	var replicas []*salvagedReplica
 	var damaged *damagedCheckpoint
 	step := s.replica.newSalvageStep(kv.Range{}, 0)
 	s.runTask(func() (err error) {
-		damaged, err = step.readDamagedCheckpoint()
+		if replicas, err = step.listReplicas(); len(replicas) > 0 {
+			damaged, err = step.readDamagedCheckpoint(replicas[0])
+		}
 		return err
 	}, func(err error) {
 		if err != nil {
-			s.replica.logger.Warn("cannot salvage the state of the discarded replica", "error", err)
-		} else if damaged != nil {
-			s.isBusy, s.damaged = false, damaged
+			s.replica.logger.Warn("cannot salvage the state of the discarded replica from its copy", "error", err)
+			damaged = nil
+		}
+		if len(replicas) > 0 && (damaged != nil || err != nil) {
+			s.isBusy, s.discarded, s.damaged = false, replicas[0], damaged
 			s.advance()
 		}
 	})
 }
 
 func (s *stateSalvage) receiveResponse(from topology.NodeID, response *Response) {
-	if !s.isBusy && s.scan != nil && s.scan.acceptResponse(from, response) {
+	switch {
+	case s.isBusy:
+	case s.download != nil:
+		s.download.receiveResponse(from, response)
+	case s.scan != nil && s.scan.acceptResponse(from, response):
 		s.received, s.receivedBytes = append(s.received, peerRecords{from, response.Index, slices.Clone(response.Records)}), s.receivedBytes+len(response.Records)
 		s.advance()
 	}
@@ -134,12 +164,13 @@ func (s *stateSalvage) mergeRecords() {
 		merged, err = s.damaged.mergeRecords(s.received)
 		return err
 	}, func(err error) {
-		if s.scheduleAttempt(); err != nil {
-			s.isBusy = false
-			s.replica.logger.Warn("the peers have not completed the state of the discarded replica", "error", err)
+		if err == nil {
+			s.setResult(s.damaged.metadata, merged)
 			return
 		}
-		s.result = &SalvagedState{s.replica.shard, s.damaged.generation, s.damaged.metadata, merged}
+		s.replica.logger.Warn("the peers have not completed the state of the discarded replica", "error", err)
+		s.isBusy, s.received = false, nil
+		s.startDownload(s.listPeers())
 	})
 }
 

@@ -72,6 +72,8 @@ func (c damagedCopy) ScanIntact(keys kv.Range, visit func(key, value []byte) boo
 	return gaps, err
 }
 
+func (damagedCopy) ScanDeleted(kv.Range, func([]byte)) error { return nil }
+
 // damageTable does what a salvage does to a stopped node whose table with these bounds is damaged in gap.
 func (n *node) damageTable(bounds, gap kv.Range, isLost func(key []byte) bool) {
 	shard := n.cluster.shards[0]
@@ -218,6 +220,33 @@ func TestReplicasWithDifferentDamageToUnchangedLiveStateRecover(t *testing.T) {
 	c.isIdle = false
 	c.runStateSalvage(10 * time.Second)
 	c.requireRecoveredHistory()
+}
+
+// The first replica has a later checkpoint, but lacks the last writes that the two others have acknowledged.
+func TestDiscardedMajorityContinuesFromAPeersCheckpoint(t *testing.T) {
+	t.Parallel()
+	for name, gap := range map[string]kv.Range{"rows": registerKeys, "all live state": kv.NewPrefixRange(kv.SpaceState)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCountedCluster(t)
+			for _, n := range c.nodes[1:] {
+				n.queueLatencies[executor.QueueBulk] = time.Minute
+			}
+			c.runFor(3 * time.Second)
+			c.nodes[0].kill()
+			c.runFor(time.Second)
+			for _, n := range c.nodes[1:] {
+				n.kill()
+				n.queueLatencies[executor.QueueBulk] = 0
+				n.damageTable(gap, gap, isAnyKey)
+			}
+			for _, n := range c.nodes {
+				n.start()
+			}
+			c.runStateSalvage(15 * time.Second)
+			c.requireRecoveredHistory()
+		})
+	}
 }
 
 // Each lost register has changed between any two of the checkpoints.

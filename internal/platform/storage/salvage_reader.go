@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
@@ -30,6 +31,8 @@ type SalvageReader interface {
 	// ScanIntact is like kv.Reader.Scan, but skips damage. Within gaps it may omit records, and
 	// visit deleted ones. If visit returns false, gaps includes that key and the rest of keys.
 	ScanIntact(keys kv.Range, visit func(key, value []byte) bool) (gaps kv.Ranges, err error)
+	// ScanDeleted visits the keys whose last readable entry deletes only that key. A compaction drops such entries.
+	ScanDeleted(keys kv.Range, visit func(key []byte)) error
 }
 
 // salvageReader opens its copy at the first scan, and never writes to it.
@@ -75,16 +78,38 @@ func (r *salvageReader) openDatabase() error {
 	return err
 }
 
+// ensureOpen needs the mutex.
+func (r *salvageReader) ensureOpen() error {
+	if r.isClosed {
+		return fs.ErrClosed
+	} else if r.database == nil {
+		return r.openDatabase()
+	}
+	return nil
+}
+
+// ScanDeleted implements SalvageReader.
+func (r *salvageReader) ScanDeleted(keys kv.Range, visit func(key []byte)) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := r.ensureOpen(); err != nil {
+		return err
+	}
+	return r.database.ScanInternal(context.Background(), block.CategoryUnknown, keys.Lower, keys.Upper,
+		func(key *pebble.InternalKey, _ pebble.LazyValue, _ pebble.IteratorLevel) error {
+			if key.Kind() == pebble.InternalKeyKindDelete {
+				visit(key.UserKey)
+			}
+			return nil
+		}, nil, nil, nil, nil)
+}
+
 // ScanIntact implements SalvageReader.
 func (r *salvageReader) ScanIntact(keys kv.Range, visit func(key, value []byte) bool) (kv.Ranges, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isClosed {
-		return nil, fs.ErrClosed
-	} else if r.database == nil {
-		if err := r.openDatabase(); err != nil {
-			return nil, err
-		}
+	if err := r.ensureOpen(); err != nil {
+		return nil, err
 	}
 	unread := kv.Range{Lower: keys.Upper, Upper: keys.Upper}
 	gaps, err := r.scanValues(keys, func(key, value []byte) bool {

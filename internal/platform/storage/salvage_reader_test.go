@@ -126,3 +126,23 @@ func TestSalvageCopyKeepsTheLogWhileItsSegmentsAreRecycled(t *testing.T) {
 	}
 	requireNoError(t, copied.Close())
 }
+
+func TestSalvageCopyListsItsDeletedKeys(t *testing.T) {
+	t.Parallel()
+	for name, damage := range damageFuncs {
+		fileSystem, _ := newInterleavedFileSystem(t)
+		damagedPath, disk := listHistoryFiles(t, fileSystem)[0], openDisk(t, fileSystem)
+		var batch kv.Batch
+		batch.Delete(formatHistoryKey(3))
+		batch.Delete(formatHistoryKey(6))
+		batch.Delete(formatHistoryKey(450))
+		batch.Set(formatHistoryKey(6), []byte("stored again"))
+		requireNoError(t, errors.Join(disk.Store.Write(nil, &batch), disk.Store.Flush(), disk.Close()))
+		var actual [][]byte
+		reader := reopenAfterScrub(t, damage(t, fileSystem, damagedPath)).ListSalvageReaders()[0]
+		requireNoError(t, reader.ScanDeleted(replicaKeys, func(key []byte) { actual = append(actual, bytes.Clone(key)) }))
+		if expected := [][]byte{formatHistoryKey(3), formatHistoryKey(450)}; !slices.EqualFunc(actual, expected, bytes.Equal) {
+			t.Errorf("damage=%q: deleted keys=%x; expected %x", name, actual, expected)
+		}
+	}
+}

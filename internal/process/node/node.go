@@ -66,6 +66,8 @@ type Node struct {
 	// startScrubbing sets isStoreTrusted once it has verified what a vote depends on, and isStoreScrubbed once it has verified everything.
 	isStoreTrusted, isStoreScrubbed atomic.Bool
 	diskUsage                       atomic.Pointer[storage.SpaceEstimate]
+	// hasSalvageCopy is set by startSalvageCleanup.
+	hasSalvageCopy atomic.Bool
 	// These are set by startArchiving, or nil.
 	uploader             atomic.Pointer[archive.Uploader]
 	archiveSettingsError atomic.Pointer[string]

@@ -23,15 +23,15 @@ const salvageCleanupInterval = 100 * time.Millisecond
 // It deletes a "corrupt-N" directory only in the second case.
 func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 	names, err := disk.ListSalvageCopies()
-	if err == nil && len(names) == 0 && len(disk.ListCorruptStoreNames()) == 0 {
+	if n.hasSalvageCopy.Store(err != nil || len(names) > 0 || len(disk.ListCorruptStoreNames()) > 0); !n.hasSalvageCopy.Load() {
 		return func() {}
 	}
-	isRemoved, fileSizes, corruptStoreBytes := false, disk.ListSalvagedFileSizes(), disk.SumCorruptStoreBytes()
+	fileSizes, corruptStoreBytes := disk.ListSalvagedFileSizes(), disk.SumCorruptStoreBytes()
 	listReplicas := sync.OnceValues(func() ([]repair.CopiedReplica, error) {
 		return n.listCopiedReplicas(disk.ListStoreCopies())
 	})
 	return startPolling(salvageCleanupInterval, func(ctx context.Context) {
-		if isRemoved {
+		if !n.hasSalvageCopy.Load() {
 			return
 		}
 		status, err := n.GetReadiness(ctx)
@@ -58,7 +58,7 @@ func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 			n.logger.Error("could not remove the copies of the damaged store", "error", err)
 			return
 		}
-		isRemoved = true
+		n.hasSalvageCopy.Store(false)
 		if removed := slices.Concat(names, disk.ListCorruptStoreNames()); len(removed) > 0 {
 			n.logger.Info("removed the copies of the damaged store", "names", removed, "is_repair_complete", isRepairComplete(status))
 		}

@@ -109,6 +109,7 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 	n.derived.AddStatus(status)
 	n.addVersionStatus(status)
 	n.addDiskStatus(status)
+	status.HasSalvageCopy = n.hasSalvageCopy.Load()
 	status.HistoryUnverified = n.isStoreTrusted.Load() && !n.isStoreScrubbed.Load()
 	if err := n.worldSaver.getError(); err != nil {
 		status.TopologySaveError = err.Error()
