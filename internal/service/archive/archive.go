@@ -6,6 +6,7 @@
 //	EPOCH/predecessors/TIME               the settings that the archive had until then, and the shards that were copied from there
 //	EPOCH/SHARD/checkpoints/POSITION      the list of a checkpoint's chunks
 //	EPOCH/SHARD/chunks/POSITION-RANDOM    the records of a key range, which later checkpoints may share
+//	EPOCH/SHARD/duplicates/NAME           a second copy of a chunk of history
 //	EPOCH/SHARD/progress                  the chunks of history of an unfinished checkpoint
 //	EPOCH/SHARD/log/LAST-PREVIOUS         a segment: the entries after one position, through another
 //
@@ -49,6 +50,7 @@ const (
 	topologyDirectory    = "topology"
 	checkpointDirectory  = "checkpoints"
 	chunkDirectory       = "chunks"
+	duplicateDirectory   = "duplicates"
 	logDirectory         = "log"
 	retiredDirectory     = "retired"
 	predecessorDirectory = "predecessors"
@@ -77,6 +79,8 @@ type Archive struct {
 	store, directStore objectstore.Store
 	cipher             cipher.AEAD
 	damage             *damageSet
+	// ignoresDuplicates is set for an Uploader.
+	ignoresDuplicates bool
 	// predecessors is set by OpenForRestore.
 	predecessors []predecessor
 	// objectSizeBytes is the uncompressed size at which a chunk or segment ends.
@@ -138,7 +142,11 @@ func (a *Archive) encryptObject(name string, compressed []byte) []byte {
 }
 
 func (a *Archive) putObject(ctx context.Context, name string, content []byte) error {
-	err := a.store.Put(ctx, name, a.encryptObject(name, getCompressor().EncodeAll(content, nil)))
+	return a.putCompressedObject(ctx, name, getCompressor().EncodeAll(content, nil))
+}
+
+func (a *Archive) putCompressedObject(ctx context.Context, name string, compressed []byte) error {
+	err := a.store.Put(ctx, name, a.encryptObject(name, compressed))
 	if err == nil {
 		a.damage.removeObject(name)
 	}

@@ -92,6 +92,8 @@ type checkpointWriter struct {
 	manifest manifest
 	// savesProgress lets a later writer share the history of an attempt that does not finish.
 	savesProgress bool
+	// storesDuplicates stores each append-only chunk twice.
+	storesDuplicates bool
 }
 
 // write uploads the chunks that the shard's last checkpoint lacks, and then the manifest. It sets position.
@@ -193,6 +195,15 @@ func (w *checkpointWriter) shareChunks(ctx context.Context, candidates []chunk, 
 	return appendOnly.Subtract(kv.Ranges(shared).Add()...), nil
 }
 
+func (w *checkpointWriter) putChunk(ctx context.Context, part chunk, records []byte) error {
+	chunkPath, compressed := w.archive.getShardPath(w.shard, chunkDirectory, part.name), getCompressor().EncodeAll(records, nil)
+	err := w.archive.putCompressedObject(ctx, chunkPath, compressed)
+	if err == nil && w.storesDuplicates && part.isAppendOnly {
+		err = errors.Join(w.archive.putCompressedObject(ctx, getTwinPath(chunkPath), compressed), w.pace(ctx, len(compressed)))
+	}
+	return err
+}
+
 func (w *checkpointWriter) writeRange(ctx context.Context, keys kv.Range, template chunk) error {
 	var records replicastore.Records
 	for {
@@ -216,7 +227,7 @@ func (w *checkpointWriter) writeRange(ctx context.Context, keys kv.Range, templa
 		}
 		part.name, part.lastHash = w.position.String()+"-"+rand.Text(), economy.HashRecord(part.lastKey, lastValue)
 		part.keys = replicastore.ExtendToUnits(historyLayout, kv.Range{Lower: part.firstKey, Upper: slices.Concat(part.lastKey, []byte{0})})
-		if err := w.archive.putObject(ctx, w.archive.getShardPath(w.shard, chunkDirectory, part.name), records); err != nil {
+		if err := w.putChunk(ctx, part, records); err != nil {
 			return err
 		}
 		w.manifest.chunks, keys.Lower = append(w.manifest.chunks, part), part.keys.Upper

@@ -50,7 +50,7 @@ func (u *Uploader) uploadCheckpoint(ctx context.Context, led ledShard) (err erro
 	}
 	writer := checkpointWriter{
 		archive: u.retryingArchive, shard: led.shard, source: snapshot, savesProgress: hasProgressObjects(u.node.GetWorld().GetClusterVersion()),
-		pace: newCheckpointPacer(),
+		storesDuplicates: hasDuplicates(u.node.GetWorld().GetClusterVersion()), pace: newCheckpointPacer(),
 	}
 	if err := writer.write(ctx); err != nil {
 		return err

@@ -65,8 +65,8 @@ func (d *damageSet) describeDirectory(directory string) string {
 	return ""
 }
 
-// getCompressedObject downloads and authenticates an object, and updates the damageSet.
-func (a *Archive) getCompressedObject(ctx context.Context, name string) (compressed []byte, err error) {
+// downloadObject downloads and authenticates an object, and updates the damageSet.
+func (a *Archive) downloadObject(ctx context.Context, name string) (compressed []byte, err error) {
 	// The first download may have been damaged in transit, or refused at the end of an outage.
 	for range 2 {
 		var stored []byte
@@ -117,10 +117,6 @@ func (a *Archive) decryptObject(name string, stored []byte) ([]byte, error) {
 
 // chunkNames are those of a shard's stored chunks, in ascending order.
 type chunkNames []string
-
-func (a *Archive) listChunks(ctx context.Context, shard topology.ShardID) (chunkNames, error) {
-	return a.store.List(ctx, a.getShardPath(shard, chunkDirectory), "")
-}
 
 // checkChunk returns an ErrUnreadable if the chunk is known to be unreadable, or if stored lacks it. stored may be nil.
 func (a *Archive) checkChunk(shard topology.ShardID, name string, stored *chunkNames) error {

@@ -47,9 +47,8 @@ func TestCopiedCutKeepsTheRecordOfThePreviousLocation(t *testing.T) {
 
 func TestCopyReportsALostChunk(t *testing.T) {
 	r, _ := newArchivedReplica(t)
-	chunks, err := r.archive.listChunks(t.Context(), testShards[0])
-	economytest.RequireNoError(t, err)
-	economytest.RequireNoError(t, r.archive.store.Put(t.Context(), r.archive.getShardPath(testShards[0], chunkDirectory, chunks[len(chunks)-1]), []byte("damaged")))
+	chunks, _ := r.listFiles(chunkDirectory)
+	economytest.RequireNoError(t, damageChunk(chunks[len(chunks)-1]))
 	r.changeSettings(r.getMovedSettings())
 	r.openForRestore(r.archive.settings)
 	if err := r.archive.copyLastCut(t.Context(), testLayout, testShards); !IsObjectLost(err) {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -97,6 +96,11 @@ func (r *testReplica) findHistoryChunk() string {
 
 func damageFile(path string) error { return os.Truncate(path, 20) }
 
+// damageChunk also removes the chunk's duplicate, if it has one.
+func damageChunk(path string) error {
+	return errors.Join(damageFile(path), os.RemoveAll(getTwinPath(path)))
+}
+
 func TestEveryKindOfLossIsReportedAndRepaired(t *testing.T) {
 	selectFile := func(directory string, offset int) func(*testReplica) string {
 		return func(r *testReplica) string {
@@ -166,7 +170,7 @@ func TestDeniedAccessIsNoLoss(t *testing.T) {
 
 func TestResumedShardGetsADamagedChunkFromItsPreviousLife(t *testing.T) {
 	r, _ := newArchivedReplica(t)
-	economytest.RequireNoError(t, damageFile(r.findHistoryChunk()))
+	economytest.RequireNoError(t, damageChunk(r.findHistoryChunk()))
 	r.droppedIndex = 1
 	for range 2 {
 		cut, err := r.findCut(Latest)
@@ -338,7 +342,7 @@ func TestReplayAvoidsUnreadableObjectsWithoutEndingEarlier(t *testing.T) {
 	r, _ := newArchivedReplica(t)
 	chunks, _ := r.listFiles(chunkDirectory)
 	segments, _ := r.listFiles(logDirectory)
-	economytest.RequireNoError(t, damageFile(chunks[len(chunks)-1]))
+	economytest.RequireNoError(t, damageChunk(chunks[len(chunks)-1]))
 	r.checkHistory()
 
 	economytest.RequireNoError(t, damageFile(segments[len(segments)-3]))
@@ -353,17 +357,4 @@ func TestReplayAvoidsUnreadableObjectsWithoutEndingEarlier(t *testing.T) {
 	r.forgetDamage()
 	economytest.RequireNoError(t, r.archive.putEntries(t.Context(), testShards[0], r.log[len(r.log)-30:]))
 	r.checkHistory()
-}
-
-func TestShardIsRestoredDespiteADamagedChunkThatAllCheckpointsShare(t *testing.T) {
-	r, _ := newArchivedReplica(t)
-	path := r.findHistoryChunk()
-	economytest.RequireNoError(t, errors.Join(r.archive.prune(t.Context(), testShards, r.now.Add(1000*time.Hour)), damageFile(path)))
-	cut, err := r.findCut(Latest)
-	economytest.RequireNoError(t, err)
-	replay := Replay{Chain: cut.Chains[0], Limit: cut.Timestamp, Store: memory.NewStore(), Prefix: testPrefix}
-	if _, err = replay.Run(t.Context(), r.archive); err != nil && !errors.Is(err, errDamaged) {
-		t.Fatal(err)
-	}
-	expectedfailure.Require(t, "operator12-7", err)
 }

@@ -187,7 +187,23 @@ func (a *Archive) copyFromPredecessors(ctx context.Context, shard topology.Shard
 	if err = a.copyMissingObjects(ctx, a.getShardPath(shard, chunkDirectory), names); err != nil && !IsObjectLost(err) {
 		return err
 	}
+	if duplicateErr := a.copyDuplicates(ctx, shard, loaded); duplicateErr != nil && !IsObjectLost(duplicateErr) {
+		return duplicateErr
+	}
 	return cmp.Or(a.copyMissingObjects(ctx, a.getShardPath(shard, checkpointDirectory), []string{position.String()}), err)
+}
+
+// copyDuplicates copies those of the duplicates of a checkpoint's chunks that a predecessor has.
+func (a *Archive) copyDuplicates(ctx context.Context, shard topology.ShardID, loaded *manifest) error {
+	directory := a.getShardPath(shard, duplicateDirectory)
+	stored, err := a.store.List(ctx, directory, "")
+	if err != nil {
+		return err
+	}
+	return a.copyMissingObjects(ctx, directory, slices.DeleteFunc(loaded.listAppendOnlyChunks(), func(name string) bool {
+		_, isStored := slices.BinarySearch(stored, name)
+		return !isStored
+	}))
 }
 
 // copyMissingObjects copies those of the names in directory that only a predecessor has. If one is lost, it copies the others and returns that error.
@@ -212,7 +228,7 @@ func (a *Archive) copyMissingObjects(ctx context.Context, directory string, name
 			} else if err != nil {
 				return err
 			}
-			return a.store.Put(ctx, objectPath, a.encryptObject(objectPath, compressed))
+			return a.putCompressedObject(ctx, objectPath, compressed)
 		})
 	}
 	if err := copies.Wait(); err != nil || lostErr.Load() == nil {

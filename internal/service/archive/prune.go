@@ -90,7 +90,7 @@ func (a *Archive) verifyChunksAfter(ctx context.Context, shard topology.ShardID,
 		if position, _ := parsePosition(part.name); position.Timestamp <= oldest {
 			continue
 		}
-		compressed, err := a.getCompressedObject(ctx, a.getShardPath(shard, chunkDirectory, part.name))
+		compressed, err := a.downloadObject(ctx, a.getShardPath(shard, chunkDirectory, part.name))
 		if err = cmp.Or(err, pace(ctx, len(compressed))); err != nil {
 			return err
 		}
@@ -99,7 +99,7 @@ func (a *Archive) verifyChunksAfter(ctx context.Context, shard topology.ShardID,
 }
 
 func (a *Archive) deleteBefore(ctx context.Context, shard topology.ShardID, limit hlc.Timestamp, isShared map[string]bool) error {
-	for _, directory := range [...]string{checkpointDirectory, logDirectory, chunkDirectory} {
+	for _, directory := range [...]string{checkpointDirectory, logDirectory, chunkDirectory, duplicateDirectory} {
 		names, err := a.store.List(ctx, a.getShardPath(shard, directory), "")
 		if err != nil {
 			return err

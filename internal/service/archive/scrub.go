@@ -36,6 +36,10 @@ func (u *logUploader) scrubObjects(ctx context.Context, source *Archive, wait fu
 	for _, damage := range survey.Damage {
 		u.losses.recordLoss(damage.Error())
 	}
+	needsDuplicate, err := u.listDuplicatedChunks(ctx, source)
+	if err != nil {
+		return err
+	}
 	// A random start lets successive short terms cover all objects.
 	objectCount := len(survey.chunks) + len(survey.segments)
 	start := rand.IntN(objectCount + 1)
@@ -59,11 +63,40 @@ func (u *logUploader) scrubObjects(ctx context.Context, source *Archive, wait fu
 			return err
 		}
 		delay := max(scrubObjectDelay, time.Duration(len(compressed))*time.Second/scrubBytesPerSecond)
+		if err == nil && needsDuplicate[name] {
+			lossErr, err := source.scrubDuplicate(ctx, name, compressed)
+			if lossErr != nil {
+				u.losses.recordLoss(lossErr.Error())
+			}
+			if delay *= 2; err != nil {
+				return err
+			}
+		}
 		if err := wait(ctx, min(delay, maxScrubDuration/time.Duration(objectCount))-time.Since(startedAt)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// listDuplicatedChunks returns the paths of the chunks that need a duplicate, according to the last readable checkpoint.
+func (u *logUploader) listDuplicatedChunks(ctx context.Context, source *Archive) (map[string]bool, error) {
+	if !hasDuplicates(u.node.GetWorld().GetClusterVersion()) {
+		return nil, nil
+	}
+	chain, err := source.FindChain(ctx, u.shard, Latest)
+	if chain == nil {
+		return nil, err
+	}
+	loaded, err := source.loadManifest(ctx, u.shard, chain.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	paths := map[string]bool{}
+	for _, name := range loaded.listAppendOnlyChunks() {
+		paths[source.getShardPath(u.shard, chunkDirectory, name)] = true
+	}
+	return paths, nil
 }
 
 // excludePredecessorGaps removes the last of gaps that begins before each predecessor's replacement: the uploads went there meanwhile.

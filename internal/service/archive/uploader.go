@@ -92,6 +92,7 @@ func NewUploader(target *Archive, node Node, logger *slog.Logger) *Uploader {
 		}
 		return isOutage(err)
 	})
+	u.archive.ignoresDuplicates, u.retryingArchive.ignoresDuplicates = true, true
 	return u
 }
 
