@@ -6,5 +6,6 @@
 - **fixes16b-1.** Another tester cut the node's cell off, and watches waited 14 s, because each queued call still asked the peers of its arrival. It now takes the current ones after its wait, which left 6 s against 3 on c57a456f.
   So the relay's timeout of 1.55 s includes the wait, which may take half of it. The other half is what a call needs to declare the peers silent; with less, a full queue would never get a substitute.
   `relay_queue_delays_watches.py` then had at most 2.8 s, and no error after the fifth second. c57a456f had 3.0 s, and errors throughout (one run each).
-- **Cost.** A watch whose relay waits for over 775 ms gets the owner's error, which the clients retry.
-- **Test.** `TestRelaysOfWatchesAreBounded`.
+  That alone also failed 1,346 of 193,000 relays behind peers that answered, in one of two runs of fixes15b-1's script at a load average of 90. So the wait repeats, up to four times in all, while a peer answers.
+- **Cost.** A watch whose relay waits for 775 ms behind silent peers, or 3.1 s behind busy ones, gets the owner's error, which the clients retry.
+- **Test.** `TestRelaysOfWatchesAreBounded`, `TestRelayOfAWatchWaitsLongerWhileAPeerAnswers`.

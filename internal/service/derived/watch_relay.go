@@ -3,6 +3,7 @@ package derived
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -20,22 +21,40 @@ const maxPeerObservationCount = 256
 // maxPeerObservationWait is the part of relayTimeout for which a relay may wait for a slot. The remainder lets its call detect silent peers.
 const maxPeerObservationWait = relayTimeout - minPeerSilence
 
+// maxPeerObservationWaitCount bounds the repetitions of that wait behind peers that are busy, but answer.
+const maxPeerObservationWaitCount = 4
+
+// acquireObservationSlot adds an element to peerObservations, and returns the deadline of the relay's call.
+func (s *Service) acquireObservationSlot() (deadline time.Time, isAcquired bool) {
+	for range maxPeerObservationWaitCount {
+		startedAt := time.Now()
+		select {
+		case s.peerObservations <- struct{}{}:
+			return startedAt.Add(relayTimeout), true
+		case <-time.After(maxPeerObservationWait):
+		}
+		if !slices.ContainsFunc(s.role.Load().peers, func(peer *relayPeer) bool { return peer.hasAnsweredSince(startedAt) }) {
+			break
+		}
+	}
+	return time.Time{}, false
+}
+
 // observePeerIndex returns an index node's observation of a listing whose owner's read has ended
-// in failure. It returns nil if the node has a whole index itself, or no peer has answered with the listing within relayTimeout.
+// in failure. It returns nil if the node has a whole index itself, or no peer has answered with the listing in time.
 func (s *Service) observePeerIndex(target watchTarget, failure *sunreachv1.Error) *observation {
 	current, code := s.role.Load(), protocol.FindCode(failure.GetCode())
 	// The viewers of an isolated node must move to another.
 	if target.isDrop || code != command.CodeRegionUnreachable && code != command.CodeUnavailable || !relaysWatches(current.world) || s.isIndexComplete() || s.backend.IsIsolated() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), relayTimeout)
-	defer cancel()
-	select {
-	case s.peerObservations <- struct{}{}:
-		defer func() { <-s.peerObservations }()
-	case <-time.After(maxPeerObservationWait):
+	deadline, isAcquired := s.acquireObservationSlot()
+	if !isAcquired {
 		return nil
 	}
+	defer func() { <-s.peerObservations }()
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
 	// The role may have got a substitute during the wait.
 	frame := invokePeers[grpccodec.Frame](ctx, s.role.Load(), methodObserveListing, &grpccodec.Frame{Data: binary.AppendUvarint(nil, target.id)})
 	if frame == nil || len(frame.Data) == 0 {

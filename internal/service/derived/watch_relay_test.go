@@ -58,3 +58,22 @@ func TestRelaysOfWatchesAreBounded(t *testing.T) {
 		relays.Wait()
 	})
 }
+
+func TestRelayOfAWatchWaitsLongerWhileAPeerAnswers(t *testing.T) {
+	for _, answeredWaitCount := range []int{0, 1, 2 * maxPeerObservationWaitCount} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			service, peer := New(topology.Layout{{Name: "europe", ShardCount: 1}}, connectedBackend{}, slog.New(slog.DiscardHandler)), &relayPeer{}
+			service.role.Store(&role{peers: []*relayPeer{peer}})
+			for range maxPeerObservationCount {
+				service.peerObservations <- struct{}{}
+			}
+			for index := range answeredWaitCount {
+				defer time.AfterFunc(time.Duration(index)*maxPeerObservationWait+time.Millisecond, peer.recordAnswer).Stop()
+			}
+			startedAt, expectedWait := time.Now(), time.Duration(min(answeredWaitCount+1, maxPeerObservationWaitCount))*maxPeerObservationWait
+			if _, isAcquired := service.acquireObservationSlot(); isAcquired || time.Since(startedAt) != expectedWait {
+				t.Errorf("answered_wait_count=%d: is_acquired=%t after %v, expected a timeout after %v", answeredWaitCount, isAcquired, time.Since(startedAt), expectedWait)
+			}
+		})
+	}
+}
