@@ -47,7 +47,7 @@ type backlog struct {
 	// usualCount is the mean of liveCalls without a backlog, up to sampledEpoch.
 	usualCount   atomic.Int64
 	sampledEpoch atomic.Uint32
-	// overflowedAt is when a job without bulk last exceeded the limit of live calls or of waiting retries, or zero.
+	// overflowedAt is when a new call without bulk last exceeded the limit of live calls or of waiting retries, or zero.
 	overflowedAt atomic.Int64
 	// progressedAt is when a job's delayed call last got a result.
 	progressedAt atomic.Int64
@@ -102,7 +102,7 @@ func (b *backlog) admitCall(call *Call, now time.Duration) bool {
 	if call.setsBulk {
 		return false
 	}
-	b.jobs.countSubmission(call, now)
+	call.epoch = b.jobs.getEpoch(now)
 	epoch, usualCount := uint32(now/liveEpochDuration), b.usualCount.Load()
 	count, maxCount := int64(b.liveCalls.getCount(epoch)), minLiveCountWithBacklog+liveFactorWithBacklog*usualCount
 	if b.length.Load() == 0 || !b.hasOverflowedSince(now-2*liveEpochDuration) {
@@ -113,16 +113,11 @@ func (b *backlog) admitCall(call *Call, now time.Duration) bool {
 		maxCount = minLiveCount + liveFactor*usualCount
 	}
 	if count >= maxCount {
-		if isBurst := b.jobs.continueBurst(call, now); b.jobs.countOverflow(now) || isBurst {
-			b.recordOverflow(now)
-		}
 		return false
 	}
 	b.liveCalls.add(call, epoch)
 	return true
 }
-
-func (b *backlog) recordOverflow(now time.Duration) { b.overflowedAt.Store(int64(max(now, 1))) }
 
 func (b *backlog) hasOverflowedSince(start time.Duration) bool {
 	overflowedAt := time.Duration(b.overflowedAt.Load())
@@ -138,9 +133,8 @@ func (call *Call) markBulk() {
 
 // extendDeadline is for a call that waits for capacity. If that is a job's, its default timeout counts from the last result of such a call.
 func (c *Client) extendDeadline(call *Call) {
-	b := &c.classes[call.class].backlog
-	if b.jobs.markDelayed(call); b.jobs.isJob(call) {
-		c.restartDefaultTimeout(call, max(b.progressedAt.Load(), c.slowReadAt.Load()))
+	if call.markDelayed(); call.isJob() {
+		c.restartDefaultTimeout(call, max(c.classes[call.class].backlog.progressedAt.Load(), c.slowReadAt.Load()))
 	}
 }
 
@@ -148,7 +142,7 @@ func (c *Client) extendDeadline(call *Call) {
 func (c *Client) extendReadDeadline(call *Call) {
 	switch {
 	case call.isUnavailable:
-	case c.classes[call.class].backlog.jobs.isJob(call):
+	case call.isJob():
 		c.extendDeadline(call)
 	case !call.isDelayed:
 		c.restartDefaultTimeout(call, c.slowReadAt.Load())
@@ -167,12 +161,13 @@ func (c *Client) recordCompletion(call *Call) {
 		call.counter.remove(call.counterEpoch)
 	}
 	class := &c.classes[call.class]
-	if class.backlog.jobs.countCompletion(call); !call.isDelayed {
+	if !call.isDelayed {
 		class.promotions.countResult(call)
 	}
-	if call.isDelayed && class.backlog.jobs.isJob(call) && call.hasResult() {
+	if call.isDelayed && call.isJob() && call.hasResult() {
 		class.backlog.progressedAt.Store(int64(c.getTime()))
 	} else if !call.isDelayed && call.isPlainRead() && c.getTime()-call.submittedAt >= minSlowReadDuration && call.hasResult() {
+		call.epoch.countWait()
 		c.slowReadAt.Store(int64(c.getTime()))
 	}
 }
@@ -194,13 +189,11 @@ func (call *Call) hasResult() bool {
 func (c *Client) addToBacklog(call *Call) {
 	b := &c.classes[call.class].backlog
 	call.counter = nil
-	if now := c.getTime(); call.AttemptCount > 0 && !call.setsBulk {
-		// The retries that a job has left behind must not make a job of new calls.
-		wasJob := b.jobs.isJob(call)
-		if isBurst := wasJob && b.jobs.isInBurst(now); (isBurst || !wasJob) && b.jobs.countOverflow(now) || isBurst {
-			b.recordOverflow(now)
-		}
+	// The retries that a job has left behind must not lower the limit for new calls.
+	if call.AttemptCount <= 1 && !call.isBulk && !call.setsBulk {
+		b.overflowedAt.Store(int64(max(c.getTime(), 1)))
 	}
+	call.markDelayed()
 	call.markBulk()
 	c.callCount.Add(-1)
 	b.mutex.Lock()

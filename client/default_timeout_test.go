@@ -1,7 +1,7 @@
 package client_test
 
 import (
-	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,7 +11,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
@@ -77,75 +76,67 @@ func TestCallsOfAClosedLoopSucceedWithDefaultOptions(t *testing.T) {
 	})
 }
 
-func TestCallsOfAJobAtASteadyRateSucceedWithDefaultOptions(t *testing.T) {
-	t.Parallel()
-	// An epoch's calls are too few for a burst, and overflow the retry queue after 7 s.
-	const tickInterval, callsPerTick, tickCount, overloadDuration = 100 * time.Millisecond, 250, 75, 12 * time.Second
-	virtualtime.RunTest(t, func(t *testing.T) {
-		startedAt, node := time.Now(), newLimitedNode(100, new(atomic.Int64))
-		answerWrite := node.answerWrite
-		node.answerWrite = func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
-			if time.Since(startedAt) > overloadDuration {
-				return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK}
-			}
-			return answerWrite(write)
+// submitPages submits pageLengths[index] writes of europe:1 at each interval, and returns how many have failed once all have ended.
+// onPage, if set, runs before each page.
+func submitPages(connected *client.Client, pageLengths []int, interval time.Duration, onPage func()) int64 {
+	var outstanding sync.WaitGroup
+	var failureCount atomic.Int64
+	for _, pageLength := range pageLengths {
+		if onPage != nil {
+			onPage()
 		}
-		connected := connectToMock(t, node)
-		var outstanding sync.WaitGroup
-		var failureCount atomic.Int64
-		outstanding.Add(tickCount * callsPerTick)
-		for range tickCount {
-			for range callsPerTick {
-				connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: func(call *client.Call) {
-					if call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
-						failureCount.Add(1)
-					}
-					outstanding.Done()
-				}})
-			}
-			time.Sleep(tickInterval)
+		outstanding.Add(pageLength)
+		for range pageLength {
+			connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: func(call *client.Call) {
+				if call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
+					failureCount.Add(1)
+				}
+				outstanding.Done()
+			}})
 		}
-		if outstanding.Wait(); failureCount.Load() > 0 {
-			t.Errorf("failure_count=%d of %d calls, expected every call to succeed", failureCount.Load(), tickCount*callsPerTick)
-		}
-	})
+		time.Sleep(interval)
+	}
+	outstanding.Wait()
+	return failureCount.Load()
 }
 
-// The refusals of europe:3 overflow the retry queue, while europe:1 keeps some delayed calls succeeding.
-func TestSteadyOverloadIsNoJob(t *testing.T) {
+func TestCallsOfAJobAtASteadyRateSucceedWithDefaultOptions(t *testing.T) {
 	t.Parallel()
-	const tickInterval, warmUpDuration, runDuration = 100 * time.Millisecond, time.Second, 13 * time.Second
-	virtualtime.RunTest(t, func(t *testing.T) {
-		startedAt, node := time.Now(), newLimitedNode(50, new(atomic.Int64))
-		answerWrite := node.answerWrite
-		node.answerWrite = func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
-			if write.GetPlayer() == "europe:3" && time.Since(startedAt) > warmUpDuration {
-				return newOverloadedResponse()
-			}
-			return answerWrite(write)
-		}
-		connected := connectToMock(t, node)
-		var outstanding sync.WaitGroup
-		var lateCount atomic.Int64
-		for ; time.Since(startedAt) < runDuration; time.Sleep(tickInterval) {
-			submittedAt := time.Now()
-			for player, count := range map[string]int{"europe:1": 20, "europe:3": 200} {
-				outstanding.Add(count)
-				for range count {
-					connected.Submit(&client.Call{Write: servertest.NewTransfer(player, ""), Done: func(*client.Call) {
-						if time.Since(submittedAt) > 11*time.Second {
-							lateCount.Add(1)
-						}
-						outstanding.Done()
-					}})
+	const interval, overloadDuration = 100 * time.Millisecond, 12 * time.Second
+	for name, test := range map[string]struct {
+		pageLengths []int
+		// unavailableCount is the number of further writes per interval, for a cell that is down.
+		unavailableCount int
+	}{
+		"beyond the retry queue": {pageLengths: slices.Repeat([]int{250}, 75)},
+		"beside an outage":       {pageLengths: slices.Repeat([]int{100}, 15), unavailableCount: 30},
+		"in pages with pauses":   {pageLengths: slices.Repeat([]int{200, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, 4)},
+	} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			startedAt, node := time.Now(), newLimitedNode(20, new(atomic.Int64))
+			answerWrite := node.answerWrite
+			node.answerWrite = func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+				switch {
+				case write.GetPlayer() == "europe:3":
+					return newNoRouteResponse()
+				case time.Since(startedAt) > overloadDuration:
+					return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK}
 				}
+				return answerWrite(write)
 			}
-		}
-		connected.Close()
-		var failure error
-		if outstanding.Wait(); lateCount.Load() > 0 {
-			failure = fmt.Errorf("late_count=%d, expected every call to end within the default timeout", lateCount.Load())
-		}
-		expectedfailure.Allow(t, "studio-2", failure)
-	})
+			connected := connectToMock(t, node)
+			failureCount := submitPages(connected, test.pageLengths, interval, func() {
+				for range test.unavailableCount {
+					connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:3", ""), Done: func(*client.Call) {}})
+				}
+			})
+			if failureCount > 0 {
+				t.Errorf("%s: failure_count=%d, expected every call to succeed", name, failureCount)
+			}
+		})
+	}
+}
+
+func newNoRouteResponse() *sunreachv1.WriteResponse {
+	return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_REFUSED, Error: &sunreachv1.Error{Code: "unavailable", RetryAfterMs: 1000}}
 }

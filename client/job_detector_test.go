@@ -5,45 +5,25 @@ import (
 	"time"
 )
 
-func TestOverflowMakesAJobExceptInAnOutage(t *testing.T) {
+func TestCallIsAJobsIfManyOfTheAdjacentEpochsHaveWaited(t *testing.T) {
 	t.Parallel()
-	const callCount, interval = 900, time.Millisecond
-	for _, isUnavailable := range []bool{false, true} {
+	const waitingIndex = 2
+	for _, waitingCount := range []int{maxIsolatedCount, maxIsolatedCount + 1} {
 		var detector jobDetector
-		calls := make([]Call, callCount)
+		var calls [5]Call
 		for index := range calls {
-			call := &calls[index]
-			call.submittedAt = time.Duration(index) * interval
-			detector.countSubmission(call, call.submittedAt)
-			detector.countRefusal(call, isUnavailable && index > 0, call.submittedAt)
+			calls[index].epoch = detector.getEpoch(time.Duration(index) * jobEpochDuration)
 		}
-		if detector.countOverflow(callCount * interval); detector.isJob(&calls[0]) == isUnavailable {
-			t.Errorf("is_unavailable=%t: is_job=%t, expected the opposite", isUnavailable, isUnavailable)
+		for range waitingCount {
+			waiting := Call{callState: callState{epoch: calls[waitingIndex].epoch}}
+			waiting.markDelayed()
+			waiting.markDelayed()
 		}
-		if detector.countOverflow(callCount*interval + loopInterval); !detector.isJob(&calls[0]) {
-			t.Errorf("is_unavailable=%t: is_job=false, expected true at an overflow after the refusals have ended", isUnavailable)
+		for index := range calls {
+			expected := waitingCount > maxIsolatedCount && max(index-waitingIndex, waitingIndex-index) <= 1
+			if calls[index].isJob() != expected {
+				t.Errorf("waiting_count=%d, epoch %d: is_job=%t, expected %t", waitingCount, index, !expected, expected)
+			}
 		}
-	}
-}
-
-func TestJobLastsFromAnOverflowUntilItsRateFalls(t *testing.T) {
-	t.Parallel()
-	var detector jobDetector
-	var now time.Duration
-	submitCalls := func(interval, until time.Duration) (last *Call) {
-		for ; now < until; now += interval {
-			last = &Call{callState: callState{submittedAt: now}}
-			detector.countSubmission(last, now)
-			detector.markDelayed(last)
-		}
-		return last
-	}
-	submitCalls(time.Millisecond, 1500*time.Millisecond)
-	detector.countOverflow(now)
-	if !detector.isJob(submitCalls(time.Millisecond, 5*time.Second)) {
-		t.Error("is_job=false at the same rate, expected true")
-	}
-	if detector.isJob(submitCalls(3*time.Millisecond, 8*time.Second)) {
-		t.Error("is_job=true at a third of the rate, expected false")
 	}
 }

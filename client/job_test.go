@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -165,32 +166,34 @@ func TestLongestTimeoutDoesNotOverflow(t *testing.T) {
 	})
 }
 
-func TestOnlyABurstIsAJobWithoutBulk(t *testing.T) {
+func TestJobWithoutBulkSucceedsAtOnceAndGradually(t *testing.T) {
 	t.Parallel()
-	const writeCount = 2000
 	// The node needs 40 s for the writes, whether they arrive at once or within 4 s.
 	for _, interval := range []time.Duration{0, 2 * time.Millisecond} {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			connected := connectToMock(t, newLimitedNode(50, new(atomic.Int64)))
-			var outstanding sync.WaitGroup
-			var failureCount, lateCount atomic.Int64
-			for range writeCount {
-				outstanding.Add(1)
-				submittedAt := time.Now()
-				connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: func(call *client.Call) {
-					if call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
-						failureCount.Add(1)
-					}
-					if time.Since(submittedAt) > 11*time.Second {
-						lateCount.Add(1)
-					}
-					outstanding.Done()
-				}})
-				time.Sleep(interval)
-			}
-			if outstanding.Wait(); interval == 0 && failureCount.Load() > 0 || interval > 0 && lateCount.Load() > 0 {
-				t.Errorf("interval=%v: failure_count=%d, late_count=%d; expected a burst to succeed, and other calls to end within 10 s", interval, failureCount.Load(), lateCount.Load())
+			if failureCount := submitPages(connected, slices.Repeat([]int{1}, 2000), interval, nil); failureCount > 0 {
+				t.Errorf("interval=%v: failure_count=%d, expected every call to succeed", interval, failureCount)
 			}
 		})
 	}
+}
+
+func TestOccasionalRefusalsKeepTheDefaultTimeoutDuringAJob(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		connected, _ := startJob(t, false)
+		time.Sleep(2 * time.Second)
+		var outstanding sync.WaitGroup
+		for range 50 {
+			outstanding.Go(func() {
+				startedAt := time.Now()
+				if _, err := connected.Write(t.Context(), servertest.NewTransfer("europe:3", "")); err == nil || time.Since(startedAt) > 10*time.Second {
+					t.Errorf("a refused write ended with %v after %v, expected a refusal within 10 s", err, time.Since(startedAt))
+				}
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		outstanding.Wait()
+	})
 }

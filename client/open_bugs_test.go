@@ -2,30 +2,36 @@ package client_test
 
 import (
 	"fmt"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
-	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
-// TestOnlyABurstIsAJobWithoutBulk requires the opposite of the same calls, as those of a job.
+// TestJobWithoutBulkSucceedsAtOnceAndGradually requires the opposite of the same calls, as those of a job.
 func TestCallsOfARushKeepTheDefaultTimeout(t *testing.T) {
 	t.Parallel()
+	requireLateCalls(t, []int{1000}, 0)
+}
+
+// The same test requires the opposite of these calls too.
+func TestSteadyOverloadIsNoJob(t *testing.T) {
+	t.Parallel()
+	requireLateCalls(t, slices.Repeat([]int{50}, 20), 100*time.Millisecond)
+}
+
+// requireLateCalls submits pageLengths to a node that serves 50 writes a second.
+func requireLateCalls(t *testing.T, pageLengths []int, interval time.Duration) {
 	virtualtime.RunTest(t, func(t *testing.T) {
-		connected, startedAt := connectToMock(t, newLimitedNode(50, new(atomic.Int64))), time.Now()
-		var outstanding sync.WaitGroup
-		for range 1000 {
-			outstanding.Add(1)
-			connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: func(*client.Call) { outstanding.Done() }})
-		}
+		connected := connectToMock(t, newLimitedNode(50, new(atomic.Int64)))
+		var submittedAt time.Time
+		submitPages(connected, pageLengths, interval, func() { submittedAt = time.Now() })
 		var failure error
-		if outstanding.Wait(); time.Since(startedAt) > 11*time.Second {
-			failure = fmt.Errorf("the last write ended after %v, expected a result or a refusal within 10 s", time.Since(startedAt))
+		if duration := time.Since(submittedAt); duration > 11*time.Second {
+			failure = fmt.Errorf("a write ended %v after the last submission, expected a result or a refusal within 10 s", duration)
 		}
 		expectedfailure.Require(t, "studio-2", failure)
 	})

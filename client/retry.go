@@ -89,7 +89,7 @@ func (c *Client) scheduleAttempt(call *Call, now, delay time.Duration) {
 func (c *Client) scheduleBudgetedAttempt(call *Call, now, delay time.Duration) {
 	class := &c.classes[call.class]
 	queueLength := &class.retryQueueLength
-	if c.options.hasDefaultRetryQueue && class.backlog.jobs.isJob(call) {
+	if c.options.hasDefaultRetryQueue && call.isJob() {
 		queueLength = &class.jobRetryQueueLength
 	}
 	retryCall := func() {
@@ -142,7 +142,7 @@ func (c *Client) finishAttempt(call *Call, source *stream, now time.Duration) {
 		isRetryable, delay = call.waitsForPending, max(0, getBackoff(call.AttemptCount)-duration)
 	case sunreachv1.Outcome_OUTCOME_REFUSED:
 		backoff := getBackoff(call.AttemptCount)
-		c.classes[call.class].backlog.jobs.countRefusal(call, detail.GetCode() != codeOverloaded, now)
+		call.isUnavailable = detail.GetCode() != codeOverloaded
 		switch detail.GetCode() {
 		case codeUnavailable:
 			call.avoidedNode = source.node

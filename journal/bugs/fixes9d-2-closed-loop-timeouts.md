@@ -15,13 +15,12 @@ TypeScript failed none with 4,000 in flight. The same client's small mints waite
 **Cause, by reading.** A steady closed loop is no burst, so its calls keep the default timeout of 10 s. A refused call is retried as bulk work, which the job's new calls outrank.
 It is promoted only in its last 5 s, at a quarter of the new calls' rate, with up to 1.25 s between its chances.
 
-**Fix.** The clients recognize a closed loop by its constant number of outstanding calls, and treat it as a job. [The design](../default-timeout.md) has the other options.
+**Fix.** The clients recognized a closed loop by its constant number of outstanding calls, and treated it as a job. [One rule](../default-timeout.md) for all jobs has since replaced that.
 In the same script, at a load average of about 100, none of 78,141 (TypeScript), 119,137 (C#) and 110,479 (Go) calls failed.
 
-**Tests.** `TestCallsOfAClosedLoopSucceedWithDefaultOptions`, in which about 1,050 of 12,900 calls failed before, "a closed loop is a job, and an overload whose calls fail is not", and its counterpart in C#.
+**Tests.** `TestCallsOfAClosedLoopSucceedWithDefaultOptions`, in which about 1,050 of 12,900 calls failed before.
 
 The test's first mock refilled its capacity just before each round of new calls, and refused all bulk work. In one run no waiting call got a result for 10 s, and 1,975 failed.
 A node cannot prefer new calls to promoted ones, and always serves some bulk work, so the mock's capacity now accrues evenly. It then passed 200 of 200 runs.
 
 **Cost.** The calls are not served in order. The slowest took 16 to 38 s, and the same client's small mints, which it cannot tell from the job's, waited for up to 12 to 34 s instead of failing.
-In Go each call costs two more atomic additions.

@@ -6,19 +6,13 @@
 
 **Cause.** The default timeout of every refused call counted from the last result of any delayed call.
 
-**Fix.** Only a job's call is extended: it sets `bulk`, or is submitted in a burst, in a closed loop, or beyond the client's limits. Taking only `bulk`
-as the sign was rejected, because the first 16,384 calls of a job without it start before the client can know. The first version lacked the bursts, and four heavy callers
-of `noisy-neighbor` then failed, such as 6,239 of 8,000 ledger pages. A burst is measured by submissions, because an overload raises the outstanding calls too. In Go, a
-job's retries no longer fill the retry queue of other calls, and its progress no longer extends their unanswered reads.
+**Partial fix.** Only a job's call is extended: it sets `bulk`, or over 32 calls of its class that were submitted around it have had to wait. So occasional refusals end after 10 s, also beside a job, before a rush,
+or while another class is overloaded. In Go, a job's retries no longer fill the retry queue of other calls. [The design](../default-timeout.md) has the rules that failed.
 
-A burst then still covered every outstanding call of its class, and an overflow of the client's limits counted as one. So during an outage the writes for a running cell
-waited for over a minute (clients12-6). Now [a burst covers only its own calls](../default-timeout.md), and an overflow does not count in an outage.
+**Open.** The calls of a rush or of a lasting overload, which includes the searches that first showed the bug. No fix exists: they are the same as those of a job that is submitted at once or at a steady rate,
+for which OV-1 requires success, while CL-9 requires an end after 10 s. The job wins, as in c57a456f. `TestCallsOfARushKeepTheDefaultTimeout` and `TestSteadyOverloadIsNoJob` are expected to fail.
 
-**Open.** The calls of a rush themselves. No fix exists: they are the same as those of a job that is submitted at once, for which OV-1 requires success, while CL-9 requires an end after 10 s.
-The same holds for a steady overload that exceeds the client's limits, and [a job at a steady rate](fixes14a-1-steady-job-loses-calls.md). The job wins.
-`TestCallsOfARushKeepTheDefaultTimeout` and `TestSteadyOverloadIsNoJob` are expected to fail.
-
-**Tests.** `TestCallBeforeARushKeepsTheDefaultTimeout`, `TestOnlyABurstIsAJobWithoutBulk`, `TestRefusedCallKeepsTheDefaultTimeoutDuringAJob`, "a refused call keeps the default timeout during a job, and does not
+**Tests.** `TestCallBeforeARushKeepsTheDefaultTimeout`, `TestOccasionalRefusalsKeepTheDefaultTimeoutDuringAJob`, `TestRefusedCallKeepsTheDefaultTimeoutDuringAJob`, "a refused call keeps the default timeout during a job, and does not
 starve as bulk work", `RefusedCallKeepsItsTimeoutDuringAJobAndDoesNotStarve`.
 
-**Cost.** A job without `bulk` that is submitted gradually, below the client's limits, gets `overloaded` after 10 s of refusals. Each call costs one more atomic addition.
+**Cost.** A job without `bulk` of which at most 32 calls wait in 1.5 s gets `overloaded` after 10 s of refusals.

@@ -49,11 +49,11 @@ namespace Sunreach
         {
             lock (_mutex)
             {
-                var isStarted = !admission.IsBulk && _live.TryAdd(admission);
-                if (!admission.IsBulk) _jobs.CountSubmission(admission, isOverflow: !isStarted);
-                if (isStarted) return new ValueTask<bool>(true);
+                if (!admission.IsBulk) admission.Epoch = _jobs.GetEpoch(admission.SubmittedAt);
+                if (!admission.IsBulk && _live.TryAdd(admission)) return new ValueTask<bool>(true);
                 var start = new TaskCompletionSource<bool>(TaskCreationOptions.RunContinuationsAsynchronously);
                 admission.IsBulk = true;
+                admission.MarkDelayed();
                 _waiters.Enqueue((admission, start));
                 if (!_isPolling) _ = Task.Run(PollAsync, CancellationToken.None);
                 _isPolling = true;
@@ -65,7 +65,7 @@ namespace Sunreach
         internal async Task<bool> WaitForPermitAsync(SemaphoreSlim permits, Admission admission)
         {
             var holdsPermit = permits.Wait(0, CancellationToken.None);
-            admission.IsJob |= !holdsPermit;
+            admission.WaitsForPermit = !holdsPermit;
             while (!holdsPermit && admission.GetRemainingTime() > TimeSpan.Zero && !admission.CancellationToken.IsCancellationRequested && !_lifetime.IsCancellationRequested)
             {
                 using var timer = Timing.CreateTimeout(admission.GetRemainingTime(), admission.CancellationToken, _lifetime);
@@ -86,15 +86,15 @@ namespace Sunreach
         /// <summary>Is for a call that waits for capacity. If that is a job's, its default timeout counts from the last result of such a call.</summary>
         internal void ExtendDeadline(Admission admission)
         {
-            _jobs.MarkDelayed(admission);
-            if (_jobs.IsJob(admission)) admission.RestartDefaultTimeout(Math.Max(Interlocked.Read(ref _progressedAtTicks), Interlocked.Read(ref _slowReadAtTicks)));
+            admission.MarkDelayed();
+            if (admission.IsJob) admission.RestartDefaultTimeout(Math.Max(Interlocked.Read(ref _progressedAtTicks), Interlocked.Read(ref _slowReadAtTicks)));
         }
 
         /// <summary>Is for a read whose response may wait behind those of other reads. A refusal shows that it does not.</summary>
         internal void ExtendReadDeadline(Admission admission)
         {
             if (admission.IsUnavailable) return;
-            if (_jobs.IsJob(admission)) ExtendDeadline(admission);
+            if (admission.IsJob) ExtendDeadline(admission);
             else if (!admission.IsDelayed) admission.RestartDefaultTimeout(Interlocked.Read(ref _slowReadAtTicks));
         }
 
@@ -112,20 +112,20 @@ namespace Sunreach
             return isPromoted || holdsToken;
         }
 
-        /// <summary>isUnavailable is true if the refusal was not for lack of capacity.</summary>
-        internal void RecordRefusal(Admission admission, bool isUnavailable) => _jobs.CountRefusal(admission, isUnavailable, Timing.Now);
-
         internal void FinishCall(Admission admission, bool hasResult)
         {
-            _jobs.CountCompletion(admission, hasResult);
             if (admission.Slots != null) Interlocked.Decrement(ref admission.Slots.UsedCount);
             if (!admission.IsDelayed && hasResult && Interlocked.Read(ref _nextPromotionAtTicks) > admission.SubmittedAt.Ticks)
             {
                 Interlocked.Add(ref _nextPromotionAtTicks, -PromotionInterval.Ticks / ResultsPerPromotion);
                 Interlocked.Exchange(ref _tokenlessUntilTicks, (admission.SubmittedAt + MaxResultAge).Ticks);
             }
-            if (admission.IsDelayed && hasResult && _jobs.IsJob(admission)) Interlocked.Exchange(ref _progressedAtTicks, Timing.Now.Ticks);
-            else if (!admission.IsDelayed && admission.IsPlainRead && hasResult && Timing.Now - admission.SubmittedAt >= MinSlowReadDuration) Interlocked.Exchange(ref _slowReadAtTicks, Timing.Now.Ticks);
+            if (admission.IsDelayed && hasResult && admission.IsJob) Interlocked.Exchange(ref _progressedAtTicks, Timing.Now.Ticks);
+            else if (!admission.IsDelayed && admission.IsPlainRead && hasResult && Timing.Now - admission.SubmittedAt >= MinSlowReadDuration)
+            {
+                admission.Epoch?.CountWait();
+                Interlocked.Exchange(ref _slowReadAtTicks, Timing.Now.Ticks);
+            }
         }
 
         private async Task PollAsync()
@@ -172,7 +172,7 @@ namespace Sunreach
             internal Admission(TimeSpan timeout, bool hasDefaultTimeout, bool isBulk, CancellationToken cancellationToken)
             {
                 (Timeout, HasDefaultTimeout, IsBulk, CancellationToken) = (timeout, hasDefaultTimeout, isBulk, cancellationToken);
-                IsJob = SetsBulk = isBulk;
+                SetsBulk = isBulk;
                 Deadline = Timing.IsInfinite(timeout) ? TimeSpan.MaxValue : SubmittedAt + timeout;
             }
 
@@ -182,8 +182,8 @@ namespace Sunreach
             internal CancellationToken CancellationToken { get; }
             internal TimeSpan Deadline { get; set; }
             internal bool IsBulk { get; set; }
-            /// <summary>Is true if the request sets Bulk, has waited for a permit, or has been recognized by JobDetector.</summary>
-            internal bool IsJob { get; set; }
+            internal bool WaitsForPermit { get; set; }
+            internal bool IsJob => SetsBulk || WaitsForPermit || Epoch?.IsJob == true;
             /// <summary>Is set if JobDetector counts the call.</summary>
             internal JobDetector.Epoch? Epoch { get; set; }
             /// <summary>Is true if the latest refusal was not for lack of capacity.</summary>
@@ -197,6 +197,12 @@ namespace Sunreach
             internal bool IsDelayed { get; set; }
             /// <summary>Counts the call while it runs.</summary>
             internal Slots? Slots { get; set; }
+
+            internal void MarkDelayed()
+            {
+                if (!IsDelayed) Epoch?.CountWait();
+                IsDelayed = true;
+            }
 
             internal void RestartDefaultTimeout(long startedAtTicks)
             {

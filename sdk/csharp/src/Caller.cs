@@ -121,7 +121,7 @@ namespace Sunreach
                     if (result.Body != null) ClassState.Budget.RecordAnswer(result.Code == "overloaded", _holdsToken);
                     _holdsToken = false;
                     if (result.IsFinal) return result;
-                    if (result.Outcome == Outcome.Refused) ClassState.Backlog.RecordRefusal(_admission, isUnavailable: result.Code != "overloaded");
+                    if (result.Outcome == Outcome.Refused) _admission.IsUnavailable = result.Code != "overloaded";
                     if (_call.IsWrite) RecordUncertainty(result);
                     var isRetryable = result.Outcome switch
                     {

@@ -133,15 +133,6 @@ internal static class BacklogTests
             Deadline = TimeSpan.Zero,
         };
 
-    /// <summary>Returns the admission of a call that detector has counted as delayed.</summary>
-    private static Backlog.Admission SubmitCall(JobDetector detector, int submittedAtMs)
-    {
-        var admission = CreateExpiredAdmission(submittedAtMs);
-        detector.CountSubmission(admission, isOverflow: false);
-        detector.MarkDelayed(admission);
-        return admission;
-    }
-
     private static Backlog.Admission SubmitExpiredCall(Backlog backlog, int submittedAtMs)
     {
         var admission = CreateExpiredAdmission(submittedAtMs);
@@ -155,55 +146,32 @@ internal static class BacklogTests
         return admission.Deadline > TimeSpan.Zero;
     }
 
-    public static void OnlyABurstIsAJobWithoutBulk()
+    public static void WaitingCallsAreAJobWithoutBulkUnlessTheyAreFew()
     {
-        foreach (var intervalMs in new[] { 0, 2 })
+        foreach (var intervalMs in new[] { 0, 2, 25, 50 })
         {
             var backlog = new Backlog(CancellationToken.None);
             var earlier = SubmitExpiredCall(backlog, 0);
-            var burst = Enumerable.Range(0, 2000).Select(index => SubmitExpiredCall(backlog, 1000 + index * intervalMs)).ToList();
-            var later = SubmitExpiredCall(backlog, 6000);
-            ExpectEqual(burst.Select(admission => IsDeadlineExtended(backlog, admission)).Distinct().Single(), intervalMs == 0);
+            var calls = Enumerable.Range(0, 2000).Select(index => SubmitExpiredCall(backlog, 1000 + index * intervalMs)).ToList();
+            var later = SubmitExpiredCall(backlog, 2000 + 2000 * intervalMs);
+            calls.ForEach(backlog.ExtendDeadline);
+            ExpectEqual(calls.Select(admission => IsDeadlineExtended(backlog, admission)).Distinct().Single(), intervalMs < 50);
             ExpectEqual((IsDeadlineExtended(backlog, earlier), IsDeadlineExtended(backlog, later)), (false, false));
         }
     }
 
-    public static void OverflowMakesAJobOfCallsAtASteadyRateExceptInAnOutage()
+    public static void RefusedReadIsAJobsBesideSlowReads()
     {
-        const int maxLiveCount = 800;
-        foreach (var isUnavailable in new[] { false, true })
+        foreach (var isPlainRead in new[] { true, false })
         {
-            // The refusals are recorded at Timing.Now, which is after these calls or within a second of them.
-            var backlog = new Backlog(new CancellationToken(canceled: true), maxLiveCount);
-            var first = SubmitExpiredCall(backlog, 0);
-            for (var nowMs = 1; nowMs <= maxLiveCount; nowMs++) backlog.RecordRefusal(SubmitExpiredCall(backlog, nowMs), isUnavailable);
-            ExpectEqual(IsDeadlineExtended(backlog, first), !isUnavailable);
-        }
-    }
-
-    public static void JobLastsFromAnOverflowUntilItsRateFalls()
-    {
-        var detector = new JobDetector();
-        for (var nowMs = 0; nowMs < 5000; nowMs++)
-        {
-            if (nowMs == 1500) detector.CountSubmission(CreateExpiredAdmission(nowMs), isOverflow: true);
-            ExpectEqual(detector.IsJob(SubmitCall(detector, nowMs)), nowMs >= 1500);
-        }
-        var slower = Enumerable.Range(0, 1000).Select(index => SubmitCall(detector, 5000 + 3 * index)).ToList();
-        ExpectEqual(detector.IsJob(slower[^1]), false);
-    }
-
-    public static void ClosedLoopIsAJobAndAnOverloadWhoseCallsFailIsNot()
-    {
-        foreach (var hasResult in new[] { true, false })
-        {
-            var (detector, outstanding) = (new JobDetector(), new Queue<Backlog.Admission>());
-            for (var nowMs = 0; nowMs < 8000; nowMs += 2)
+            var backlog = new Backlog(CancellationToken.None);
+            var calls = Enumerable.Range(0, 100).Select(_ => SubmitExpiredCall(backlog, -3000)).ToList();
+            foreach (var slow in calls.Skip(1))
             {
-                if (outstanding.Count == 2000) detector.CountCompletion(outstanding.Dequeue(), hasResult);
-                outstanding.Enqueue(SubmitCall(detector, nowMs));
+                slow.IsPlainRead = isPlainRead;
+                backlog.FinishCall(slow, hasResult: true);
             }
-            ExpectEqual(outstanding.Select(detector.IsJob).Distinct().Single(), hasResult);
+            ExpectEqual(IsDeadlineExtended(backlog, calls[0]), isPlainRead);
         }
     }
 

@@ -78,6 +78,17 @@ function restartDefaultTimeout(admission: Admission, startedAt: number): void {
   }
 }
 
+function markDelayed(admission: Admission): void {
+  if (!admission.isDelayed) {
+    admission.isDelayed = true;
+    admission.epoch?.countWait();
+  }
+}
+
+function isJob(admission: Admission): boolean {
+  return admission.isJob === true || admission.setsBulk === true || admission.epoch?.isJob === true;
+}
+
 interface Waiter {
   admission: Admission;
   resolve: (isStarted: boolean) => void;
@@ -110,14 +121,14 @@ export class Backlog {
     if (admission.isBulk) {
       return false;
     }
-    const isStarted = this.#live.tryAdd(admission);
-    this.#jobs.countSubmission(admission, !isStarted);
-    return isStarted;
+    admission.epoch = this.#jobs.getEpoch(admission.submittedAt);
+    return this.#live.tryAdd(admission);
   }
 
   /** Returns false if the call ends first. */
   waitForStart(admission: Admission): Promise<boolean> {
     admission.isBulk = true;
+    markDelayed(admission);
     this.#timer ??= setInterval(() => this.#poll(), POLL_INTERVAL_MS);
     return new Promise((resolve) => this.#waiters.push({ admission, resolve }));
   }
@@ -138,8 +149,8 @@ export class Backlog {
 
   /** Is for a call that waits for capacity. If that is a job's, its default timeout counts from the last result of such a call. */
   extendDeadline(admission: Admission): void {
-    this.#jobs.markDelayed(admission);
-    if (this.#jobs.isJob(admission)) {
+    markDelayed(admission);
+    if (isJob(admission)) {
       restartDefaultTimeout(admission, Math.max(this.#progressedAt, this.#slowReadAt));
     }
   }
@@ -150,7 +161,7 @@ export class Backlog {
    */
   extendReadDeadline(admission: Admission): number {
     if (admission.isPlainRead && !admission.isUnavailable) {
-      if (this.#jobs.isJob(admission)) {
+      if (isJob(admission)) {
         this.extendDeadline(admission);
       } else if (!admission.isDelayed) {
         restartDefaultTimeout(admission, this.#slowReadAt);
@@ -174,13 +185,7 @@ export class Backlog {
     return holdsToken;
   }
 
-  /** isUnavailable is true if the refusal was not for lack of capacity. */
-  recordRefusal(admission: Admission, isUnavailable: boolean): void {
-    this.#jobs.countRefusal(admission, isUnavailable, performance.now());
-  }
-
   finishCall(admission: Admission, hasResult: boolean): void {
-    this.#jobs.countCompletion(admission, hasResult);
     if (admission.slots) {
       admission.slots.usedCount--;
     }
@@ -188,11 +193,14 @@ export class Backlog {
       this.#nextPromotionAt -= PROMOTION_INTERVAL_MS / RESULTS_PER_PROMOTION;
       this.#tokenlessUntil = admission.submittedAt + MAX_RESULT_AGE_MS;
     }
-    if (admission.isDelayed && hasResult && this.#jobs.isJob(admission)) {
+    if (admission.isDelayed && hasResult && isJob(admission)) {
       this.#progressedAt = performance.now();
     } else if (!admission.isDelayed && admission.isPlainRead && hasResult) {
       const now = performance.now();
-      this.#slowReadAt = now - admission.submittedAt >= MIN_SLOW_READ_DURATION_MS ? now : this.#slowReadAt;
+      if (now - admission.submittedAt >= MIN_SLOW_READ_DURATION_MS) {
+        admission.epoch?.countWait();
+        this.#slowReadAt = now;
+      }
     }
   }
 

@@ -168,7 +168,7 @@ export class Caller {
         classState.budget.recordAnswer(isOverloaded, execution.holdsToken ?? false);
       }
       if (outcome === Outcome.REFUSED) {
-        classState.backlog.recordRefusal(execution.admission, !isOverloaded);
+        execution.admission.isUnavailable = !isOverloaded;
       }
       if (body?.consistency_token) {
         observeToken(body.consistency_token);

@@ -4,7 +4,6 @@ import { setTimeout } from "node:timers/promises";
 import { type Admission, Backlog } from "../src/backlog.js";
 import { type CallClass, ClassState, classifyCall } from "../src/call-class.js";
 import { Client, Outcome } from "../src/index.js";
-import { JobDetector } from "../src/job-detector.js";
 
 test("a job's excess is sent as bulk work", async () => {
   const jobLength = 12_000;
@@ -207,14 +206,6 @@ function createExpiredAdmission(submittedAt: number): Admission {
   return { submittedAt, deadline: 0, defaultTimeoutMs: 1, signal: undefined, isBulk: false, isDelayed: false };
 }
 
-/** Returns the admission of a call that detector has counted as delayed. */
-function submitCall(detector: JobDetector, submittedAt: number): Admission {
-  const admission = createExpiredAdmission(submittedAt);
-  detector.countSubmission(admission, false);
-  detector.markDelayed(admission);
-  return admission;
-}
-
 function submitExpiredCall(backlog: Backlog, submittedAt: number): Admission {
   const admission = createExpiredAdmission(submittedAt);
   backlog.tryStart(admission);
@@ -228,29 +219,30 @@ function isExtendedByProgress(backlog: Backlog, admission: Admission): boolean {
   return admission.deadline > 0;
 }
 
-test("only a burst is a job without bulk, below the limit of live calls", () => {
-  for (const intervalMs of [0, 2]) {
+test("calls that wait are a job without bulk, at once or gradually, unless they are few", () => {
+  for (const intervalMs of [0, 2, 25, 50]) {
     const backlog = new Backlog();
     const earlier = submitExpiredCall(backlog, 0);
-    const burst = Array.from({ length: 2000 }, (_, index) => submitExpiredCall(backlog, 1000 + index * intervalMs));
-    const later = submitExpiredCall(backlog, 6000);
-    assert.ok(burst.every((admission) => isExtendedByProgress(backlog, admission) === (intervalMs === 0)));
+    const calls = Array.from({ length: 2000 }, (_, index) => submitExpiredCall(backlog, 1000 + index * intervalMs));
+    const later = submitExpiredCall(backlog, 2000 + 2000 * intervalMs);
+    for (const admission of calls) {
+      backlog.extendDeadline(admission);
+    }
+    assert.ok(calls.every((admission) => isExtendedByProgress(backlog, admission) === intervalMs < 50));
     assert.deepEqual([isExtendedByProgress(backlog, earlier), isExtendedByProgress(backlog, later)], [false, false]);
   }
 });
 
-test("an overflow makes a job of calls at a steady rate, except in an outage", (context) => {
-  let now = 0;
-  context.mock.method(performance, "now", () => now);
-  for (const isUnavailable of [false, true]) {
-    const backlog = new Backlog(800);
-    const first = submitExpiredCall(backlog, 0);
-    for (now = 1; now <= 800; now++) {
-      backlog.recordRefusal(submitExpiredCall(backlog, now), isUnavailable);
+test("a refused read is a job's beside slow reads, and not beside prompt ones", (context) => {
+  let durationMs = 0;
+  context.mock.method(performance, "now", () => durationMs);
+  for (durationMs of [100, 3000]) {
+    const backlog = new Backlog();
+    const refused = submitExpiredCall(backlog, 0);
+    for (let readCount = 0; readCount < 100; readCount++) {
+      backlog.finishCall({ ...submitExpiredCall(backlog, 0), isPlainRead: true }, true);
     }
-    assert.equal(isExtendedByProgress(backlog, first), !isUnavailable);
-    submitExpiredCall(backlog, 2000);
-    assert.equal(isExtendedByProgress(backlog, first), true);
+    assert.equal(isExtendedByProgress(backlog, refused), durationMs === 3000);
   }
 });
 
@@ -268,30 +260,4 @@ test("the retries for a crashed cell have a bounded rate", { todo: "expected fai
   const write = () => client.write({ player: "europe:1", operation: { case: "createPlayer", value: {} } });
   await Promise.allSettled(Array.from({ length: callCount }, write));
   assert.ok(attemptCount <= 2 * callCount, `attemptCount=${attemptCount}`);
-});
-
-test("a job lasts from an overflow until its rate falls", () => {
-  const detector = new JobDetector();
-  for (let now = 0; now < 5000; now++) {
-    if (now === 1500) {
-      detector.countSubmission(createExpiredAdmission(now), true);
-    }
-    assert.equal(detector.isJob(submitCall(detector, now)), now >= 1500);
-  }
-  const slower = Array.from({ length: 1000 }, (_, index) => submitCall(detector, 5000 + 3 * index));
-  assert.ok(slower.slice(-100).every((admission) => !detector.isJob(admission)));
-});
-
-test("a closed loop is a job, and an overload whose calls fail is not", () => {
-  for (const hasResult of [true, false]) {
-    const detector = new JobDetector();
-    const outstanding: Admission[] = [];
-    for (let now = 0; now < 8000; now += 2) {
-      for (const ended of outstanding.splice(0, outstanding.length - 1999)) {
-        detector.countCompletion(ended, hasResult);
-      }
-      outstanding.push(submitCall(detector, now));
-    }
-    assert.ok(outstanding.every((admission) => detector.isJob(admission) === hasResult));
-  }
 });
