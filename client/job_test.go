@@ -179,6 +179,27 @@ func TestJobWithoutBulkSucceedsAtOnceAndGradually(t *testing.T) {
 	}
 }
 
+func TestIsolatedRetryDoesNotStarveBehindThoseOfAJob(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		// The node refuses the job, bulk work, and the first attempt of the other write.
+		var attemptCount atomic.Int64
+		connected := connectToMock(t, &mockNode{answerWrite: func(write *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+			if write.GetPlayer() == "europe:1" || write.GetBulk() || attemptCount.Add(1) == 1 {
+				return newOverloadedResponse()
+			}
+			return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK}
+		}})
+		for range 3000 {
+			connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Timeout: time.Minute, Done: func(*client.Call) {}})
+		}
+		time.Sleep(8 * time.Second)
+		if _, err := connected.Write(t.Context(), servertest.NewTransfer("europe:2", "")); err != nil {
+			t.Errorf("the write ended with %v, expected ok", err)
+		}
+	})
+}
+
 func TestOccasionalRefusalsKeepTheDefaultTimeoutDuringAJob(t *testing.T) {
 	t.Parallel()
 	virtualtime.RunTest(t, func(t *testing.T) {

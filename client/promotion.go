@@ -23,13 +23,19 @@ const (
 type promotionSchedule struct {
 	// dueAt is the time of the next promotion, and tokenlessUntil is maxResultAge after the last result that has advanced it.
 	dueAt, tokenlessUntil atomic.Int64
+	// isolatedDueAt is dueAt for the few calls that jobDetector finds in no job. A job's older calls would take all of their promotions and tokens.
+	isolatedDueAt atomic.Int64
 }
 
 // admitRetry reports whether the next attempt of a refused call starts now, and then decides whether it is bulk work.
 func (p *promotionSchedule) admitRetry(call *Call, now time.Duration) bool {
 	age := now - call.submittedAt
 	excessAge := age - min(maxBulkRetryAge, (call.deadline-call.submittedAt)/2)
-	if !call.setsBulk && excessAge >= 0 && (call.holdsRetryToken || int64(now) < p.tokenlessUntil.Load()) && p.takePromotion(now, excessAge/promotionLeadDivisor) {
+	dueAt, mayStart := &p.dueAt, call.holdsRetryToken || int64(now) < p.tokenlessUntil.Load()
+	if call.epoch != nil && !call.isJob() {
+		dueAt, mayStart = &p.isolatedDueAt, true
+	}
+	if !call.setsBulk && excessAge >= 0 && mayStart && takePromotion(dueAt, now, excessAge/promotionLeadDivisor) {
 		if call.isBulk {
 			call.isBulk, call.encoded = false, call.encoded[:len(call.encoded)-len(encodedBulkField)]
 		}
@@ -42,9 +48,9 @@ func (p *promotionSchedule) admitRetry(call *Call, now time.Duration) bool {
 }
 
 // takePromotion succeeds if the next promotion is due within lead.
-func (p *promotionSchedule) takePromotion(now, lead time.Duration) bool {
-	dueAt := p.dueAt.Load()
-	return dueAt <= int64(now+lead) && p.dueAt.CompareAndSwap(dueAt, max(dueAt, int64(now))+int64(promotionInterval))
+func takePromotion(nextDueAt *atomic.Int64, now, lead time.Duration) bool {
+	dueAt := nextDueAt.Load()
+	return dueAt <= int64(now+lead) && nextDueAt.CompareAndSwap(dueAt, max(dueAt, int64(now))+int64(promotionInterval))
 }
 
 // countResult is for a completed call that has not waited. It writes only while promotions are scarce.

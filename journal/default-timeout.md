@@ -44,4 +44,7 @@ they end after 10 s. The same holds for a steady overload with progress and a jo
 The earlier detector kept 10 s for a steady overload below the client's limits. That was the same conflict decided the other way: a gradual job, which c57a456f completes, lost its calls.
 So for all of this traffic the clients behave like c57a456f, and a caller who wants a bound sets a timeout.
 
-The limit of 32 is a choice. Up to that many calls after a pause keep 10 s although they may be a job's last. A node serves them before the job's bulk work, unless it is overloaded by others.
+The limit of 32 is a choice. Up to that many calls after a pause keep 10 s although they may be a job's last. 
+The first version assumed that a node always serves such isolated calls. `TestCallsOfAClosedLoopSucceedWithDefaultOptions` then lost one call of about 12,000, in 3 runs of 300:
+where most new calls succeed, a refused one is isolated, and the job's older retries take every promotion and token. So isolated calls have promotions of their own, which need no token
+(`TestIsolatedRetryDoesNotStarveBehindThoseOfAJob`). That adds at most 100 attempts a second per class.

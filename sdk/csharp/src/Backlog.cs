@@ -38,6 +38,8 @@ namespace Sunreach
         // When a read that was not delayed and has taken MinSlowReadDuration last got a result.
         private long _slowReadAtTicks;
         private long _nextPromotionAtTicks, _tokenlessUntilTicks;
+        // Is for the few calls that JobDetector finds in no job. A job's older calls would take all of their promotions and tokens.
+        private long _nextIsolatedPromotionAtTicks;
         private readonly JobDetector _jobs = new JobDetector();
 
         /// <summary>Up to maxLiveCount calls start at once, and a quarter as many run as bulk work.</summary>
@@ -104,17 +106,19 @@ namespace Sunreach
             var now = Timing.Now;
             var age = now - admission.SubmittedAt;
             var excessAgeTicks = age.Ticks - Math.Min(MaxBulkRetryAge.Ticks, (admission.Deadline - admission.SubmittedAt).Ticks / 2);
-            var dueAtTicks = Interlocked.Read(ref _nextPromotionAtTicks);
+            var isIsolated = admission.Epoch != null && !admission.IsJob;
+            ref var nextAtTicks = ref isIsolated ? ref _nextIsolatedPromotionAtTicks : ref _nextPromotionAtTicks;
+            var dueAtTicks = Interlocked.Read(ref nextAtTicks);
             var isPromoted = !admission.SetsBulk && excessAgeTicks >= 0 && dueAtTicks <= now.Ticks + excessAgeTicks / PromotionLeadDivisor &&
-                (holdsToken || now.Ticks < Interlocked.Read(ref _tokenlessUntilTicks)) &&
-                Interlocked.CompareExchange(ref _nextPromotionAtTicks, Math.Max(dueAtTicks, now.Ticks) + PromotionInterval.Ticks, dueAtTicks) == dueAtTicks;
+                (isIsolated || holdsToken || now.Ticks < Interlocked.Read(ref _tokenlessUntilTicks)) &&
+                Interlocked.CompareExchange(ref nextAtTicks, Math.Max(dueAtTicks, now.Ticks) + PromotionInterval.Ticks, dueAtTicks) == dueAtTicks;
             admission.IsBulk = !isPromoted && (admission.IsBulk || age >= MinBulkRetryAge);
             return isPromoted || holdsToken;
         }
 
         internal void FinishCall(Admission admission, bool hasResult)
         {
-            if (admission.Slots != null) Interlocked.Decrement(ref admission.Slots.UsedCount);
+            admission.ReleaseSlot();
             if (!admission.IsDelayed && hasResult && Interlocked.Read(ref _nextPromotionAtTicks) > admission.SubmittedAt.Ticks)
             {
                 Interlocked.Add(ref _nextPromotionAtTicks, -PromotionInterval.Ticks / ResultsPerPromotion);
@@ -197,6 +201,13 @@ namespace Sunreach
             internal bool IsDelayed { get; set; }
             /// <summary>Counts the call while it runs.</summary>
             internal Slots? Slots { get; set; }
+
+            /// <summary>Stops counting the call as running.</summary>
+            internal void ReleaseSlot()
+            {
+                if (Slots != null) Interlocked.Decrement(ref Slots.UsedCount);
+                Slots = null;
+            }
 
             internal void MarkDelayed()
             {

@@ -16,7 +16,7 @@ namespace Sunreach
         private const double UnreachableBackoffStepMs = 25, MaxUnreachableBackoffMs = 500;
         // Bounds the interval at which a call polls an empty retry budget.
         private const double MaxBudgetBackoffMs = 1000;
-        // Bounds the calls of a class that wait to retry after "overloaded", so that an overload leaves no backlog.
+        // Bounds the calls of a class that wait to retry after "overloaded". Others join the backlog, or fail.
         private const int MaxRetryQueueLength = 16_384;
         // Bounds the running calls that cannot be batched, such as IssuePlayerToken, because each occupies a connection.
         private const int MaxUnbatchedCallCount = 64;
@@ -38,6 +38,8 @@ namespace Sunreach
 
         internal Transport Transport { get; }
 
+        internal ClassState GetClassState(CallClass callClass) => _classes[(int)callClass];
+
         /// <summary>Returns a result that is Ok or Rejected, and throws for every other outcome.</summary>
         internal async Task<AttemptResult> ExecuteAsync(Call call, TimeSpan? timeout, CancellationToken cancellationToken)
         {
@@ -45,7 +47,7 @@ namespace Sunreach
             var admission = new Backlog.Admission(
                 timeout ?? Transport.Options.Timeout, timeout == null && Transport.Options.HasDefaultTimeout, call.IsBulk, cancellationToken);
             admission.IsPlainRead = call.BatchElement != null && !call.IsWrite && !call.IsWatch;
-            var backlog = _classes[(int)call.Class].Backlog;
+            var backlog = GetClassState(call.Class).Backlog;
             // A watch waits without load.
             var isStarted = call.BatchElement == null
                 ? await backlog.WaitForPermitAsync(_unbatchedCalls, admission).ConfigureAwait(false)
@@ -98,11 +100,15 @@ namespace Sunreach
             private List<int>? _refusingIndexes;
             // Once an attempt of a write may have taken effect, only a final result replaces this.
             private Outcome? _uncertainOutcome;
+            // Is set from a refusal that shows an outage until an attempt reaches the shard.
+            private OutageLimiter? _outage;
+            // Counts the retries that have been due, whether they were sent or skipped.
+            private int _retryCount;
 
             internal Execution(Caller caller, Call call, Backlog.Admission admission, CancellationTokenSource timer) =>
                 (_caller, _call, _admission, _timer, _lifetime, _cancellationToken) = (caller, call, admission, timer, timer.Token, admission.CancellationToken);
 
-            private ClassState ClassState => _caller._classes[(int)_call.Class];
+            private ClassState ClassState => _caller.GetClassState(_call.Class);
 
             /// <summary>Returns a final result, or else that of the last attempt.</summary>
             internal async Task<AttemptResult> RunAttemptsAsync()
@@ -112,12 +118,14 @@ namespace Sunreach
                 var mayRefreshToken = _caller.Transport.Options.TokenProvider != null;
                 for (var attemptCount = 1; !_lifetime.IsCancellationRequested; attemptCount++)
                 {
-                    var endpointIndex = _detourIndex ?? _caller.Transport.Endpoints.GetIndex();
+                    var (endpointIndex, attemptedAt) = (_detourIndex ?? _caller.Transport.Endpoints.GetIndex(), Timing.Now);
                     var latest = await RunAttemptAsync(endpointIndex).ConfigureAwait(false);
                     // The answer to the previous attempt says more than one that has ended unsent.
                     if (attemptCount > 1 && latest.Outcome == Outcome.Refused && latest.Body == null && _lifetime.IsCancellationRequested) break;
                     result = latest;
                     var startsDetour = UpdateDetour(endpointIndex, result);
+                    _outage = _outage?.RecordResult(result) == true ? null : ClassState.FindOutageLimiter(_call, result) ?? _outage;
+                    _retryCount++;
                     if (result.Body != null) ClassState.Budget.RecordAnswer(result.Code == "overloaded", _holdsToken);
                     _holdsToken = false;
                     if (result.IsFinal) return result;
@@ -130,7 +138,7 @@ namespace Sunreach
                         _ => result.Code != "quota_exceeded", // A quota outlasts a call's timeout.
                     };
                     mayRefreshToken &= result.Outcome != Outcome.Error;
-                    if (!isRetryable || !await (startsDetour ? TrySleepAsync(1) : WaitForRetryAsync(result, attemptCount)).ConfigureAwait(false)) break;
+                    if (!isRetryable || !await (startsDetour ? TrySleepAsync(1) : WaitForRetryAsync(result, attemptedAt)).ConfigureAwait(false)) break;
                     _call = firstCall.CreateRetry(Timing.Now - startedAt);
                 }
                 return _lateResult.Task.IsCompleted ? _lateResult.Task.Result : result;
@@ -197,17 +205,37 @@ namespace Sunreach
                 return result;
             }
 
-            /// <summary>Returns false if the call ends before its retry may start.</summary>
-            private async Task<bool> WaitForRetryAsync(AttemptResult result, int attemptCount)
+            private static double GetRetryDelayMs(AttemptResult result, int retryNumber)
             {
                 var backoffMs = result.Code == "region_unreachable"
-                    ? Math.Min(attemptCount * UnreachableBackoffStepMs, MaxUnreachableBackoffMs)
-                    : Math.Min(MinBackoffMs * Math.Pow(2, attemptCount - 1), MaxBackoffMs);
-                var delayMs = Math.Max(result.Detail?.RetryAfterMs ?? 0, backoffMs);
+                    ? Math.Min(retryNumber * UnreachableBackoffStepMs, MaxUnreachableBackoffMs)
+                    : Math.Min(MinBackoffMs * Math.Pow(2, retryNumber - 1), MaxBackoffMs);
+                return Math.Max(result.Detail?.RetryAfterMs ?? 0, backoffMs);
+            }
+
+            /// <summary>Returns false if the call ends before outage admits a retry. Those are due at the same times as without a limit.</summary>
+            private async Task<bool> WaitForOutageRetryAsync(OutageLimiter outage, AttemptResult result, TimeSpan attemptedAt)
+            {
+                // The call must not push those for running cells into the backlog. Bulk work stays counted, which paces its job.
+                if (!_admission.IsBulk) _admission.ReleaseSlot();
+                for (var delay = Timing.AddJitter(GetRetryDelayMs(result, _retryCount)); await TrySleepAsync(delay).ConfigureAwait(false); _retryCount++)
+                {
+                    delay = Timing.AddJitter(GetRetryDelayMs(result, _retryCount + 1));
+                    if (outage.AdmitRetry(attemptedAt, _admission.Deadline, delay)) return true;
+                }
+                return false;
+            }
+
+            /// <summary>Returns false if the call ends before its retry may start.</summary>
+            private async Task<bool> WaitForRetryAsync(AttemptResult result, TimeSpan attemptedAt)
+            {
+                if (ClassState.FindOutageLimiter(_call, result) is { } outage) return await WaitForOutageRetryAsync(outage, result, attemptedAt).ConfigureAwait(false);
+                var delayMs = GetRetryDelayMs(result, _retryCount);
                 if (result.Code != "overloaded") return await TrySleepAsync(delayMs).ConfigureAwait(false);
+                if (Volatile.Read(ref ClassState.RetryQueueLength) >= MaxRetryQueueLength) return await WaitInBacklogAsync().ConfigureAwait(false);
+                Interlocked.Increment(ref ClassState.RetryQueueLength);
                 try
                 {
-                    if (Interlocked.Increment(ref ClassState.RetryQueueLength) > MaxRetryQueueLength) return false;
                     for (ExtendDeadline(); await TrySleepAsync(delayMs).ConfigureAwait(false); delayMs = Math.Min(2 * delayMs, MaxBudgetBackoffMs))
                     {
                         ExtendDeadline();
@@ -220,6 +248,23 @@ namespace Sunreach
                 {
                     Interlocked.Decrement(ref ClassState.RetryQueueLength);
                 }
+            }
+
+            /// <summary>Is for a refused call beyond the retry queue. Returns false if it ends first, or has a timeout of the caller's.</summary>
+            private async Task<bool> WaitInBacklogAsync()
+            {
+                if (!_admission.HasDefaultTimeout || _call.BatchElement == null || _call.IsWatch) return false;
+                // The backlog enforces the deadline, which it may extend.
+                _timer.CancelAfter(Timeout.InfiniteTimeSpan);
+                ClassState.Backlog.ExtendDeadline(_admission);
+                // The call counts as running meanwhile, which limits the rate of refusals.
+                var delay = TimeSpan.FromMilliseconds(Math.Min(MaxBudgetBackoffMs, _admission.GetRemainingTime().TotalMilliseconds));
+                if (!await TrySleepAsync(delay).ConfigureAwait(false)) return false;
+                _admission.ReleaseSlot();
+                _admission.IsBulk = true;
+                if (!await ClassState.Backlog.WaitForStartAsync(_admission).ConfigureAwait(false)) return false;
+                ExtendDeadline();
+                return true;
             }
 
             private void ExtendDeadline()
@@ -241,8 +286,10 @@ namespace Sunreach
                 return await Timing.TryWaitAsync(task, TimeSpan.FromTicks(Math.Max(0, (endsAt - Timing.Now).Ticks)), _lifetime).ConfigureAwait(false);
             }
 
-            private async Task<bool> TrySleepAsync(double delayMs) =>
-                !await TryWaitAsync(_lateResult.Task, Timing.AddJitter(delayMs)).ConfigureAwait(false) &&
+            private Task<bool> TrySleepAsync(double delayMs) => TrySleepAsync(Timing.AddJitter(delayMs));
+
+            private async Task<bool> TrySleepAsync(TimeSpan delay) =>
+                !await TryWaitAsync(_lateResult.Task, delay).ConfigureAwait(false) &&
                 !_lifetime.IsCancellationRequested;
         }
     }

@@ -160,6 +160,27 @@ internal static class BacklogTests
         }
     }
 
+    public static async Task RefusedCallBeyondTheRetryQueueJoinsTheBacklog()
+    {
+        var nodes = new MockNodes("""{"outcome":"OUTCOME_REFUSED","error":{"code":"overloaded"}}""", Success);
+        var options = new ClientOptions { Endpoints = { "https://a.invalid" }, Token = "token", HttpHandler = nodes, AttemptTimeout = TimeSpan.MaxValue };
+        var caller = new Caller(new Transport(options.CopyValidated()));
+        caller.GetClassState(CallClass.Write).RetryQueueLength = 16_384;
+        var response = await new Session(caller).WriteAsync(new() { Player = "europe:1", CreatePlayer = new() });
+        ExpectEqual((response.Outcome, nodes.Requests.Last().IsBulk), (Outcome.Ok, true));
+    }
+
+    public static void IsolatedRetryIsPromotedWithoutAToken()
+    {
+        foreach (var callCount in new[] { 1, 100 })
+        {
+            var backlog = new Backlog(CancellationToken.None);
+            var calls = Enumerable.Range(0, callCount).Select(_ => SubmitExpiredCall(backlog, -6000)).ToList();
+            calls.ForEach(backlog.ExtendDeadline);
+            ExpectEqual(backlog.AdmitRetry(calls[0], holdsToken: false), callCount == 1);
+        }
+    }
+
     public static void RefusedReadIsAJobsBesideSlowReads()
     {
         foreach (var isPlainRead in new[] { true, false })

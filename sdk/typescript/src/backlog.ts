@@ -41,7 +41,7 @@ export interface Admission {
   /** Is true once the call has been in the backlog, or has waited for a permit or to retry after `overloaded`. */
   isDelayed: boolean;
   /** Counts the call while it runs. */
-  slots?: { usedCount: number };
+  slots?: { usedCount: number } | undefined;
 }
 
 /** Bounds running calls. A full window forgets its calls periodically: they may wait for an election or another region. */
@@ -106,7 +106,8 @@ export class Backlog {
   #progressedAt = -Infinity;
   /** When a read that was not delayed and has taken MIN_SLOW_READ_DURATION_MS last got a result. */
   #slowReadAt = -Infinity;
-  #nextPromotionAt = -Infinity;
+  /** The few calls that JobDetector finds in no job are apart. A job's older calls would take all of their promotions and tokens. */
+  readonly #nextPromotionAt = { job: -Infinity, isolated: -Infinity };
   #tokenlessUntil = -Infinity;
   readonly #jobs = new JobDetector();
 
@@ -175,9 +176,10 @@ export class Backlog {
     const now = performance.now();
     const ageMs = now - admission.submittedAt;
     const excessAgeMs = ageMs - Math.min(MAX_BULK_RETRY_AGE_MS, (admission.deadline - admission.submittedAt) / 2);
-    const isDue = excessAgeMs >= 0 && this.#nextPromotionAt <= now + excessAgeMs / PROMOTION_LEAD_DIVISOR;
-    if (isDue && !admission.setsBulk && (holdsToken || now < this.#tokenlessUntil)) {
-      this.#nextPromotionAt = Math.max(this.#nextPromotionAt, now) + PROMOTION_INTERVAL_MS;
+    const kind = admission.epoch && !isJob(admission) ? "isolated" : "job";
+    const isDue = excessAgeMs >= 0 && this.#nextPromotionAt[kind] <= now + excessAgeMs / PROMOTION_LEAD_DIVISOR;
+    if (isDue && !admission.setsBulk && (kind === "isolated" || holdsToken || now < this.#tokenlessUntil)) {
+      this.#nextPromotionAt[kind] = Math.max(this.#nextPromotionAt[kind], now) + PROMOTION_INTERVAL_MS;
       admission.isBulk = false;
       return true;
     }
@@ -185,12 +187,18 @@ export class Backlog {
     return holdsToken;
   }
 
-  finishCall(admission: Admission, hasResult: boolean): void {
+  /** Stops counting the call as running. */
+  releaseSlot(admission: Admission): void {
     if (admission.slots) {
       admission.slots.usedCount--;
+      admission.slots = undefined;
     }
-    if (!admission.isDelayed && hasResult && this.#nextPromotionAt > admission.submittedAt) {
-      this.#nextPromotionAt -= PROMOTION_INTERVAL_MS / RESULTS_PER_PROMOTION;
+  }
+
+  finishCall(admission: Admission, hasResult: boolean): void {
+    this.releaseSlot(admission);
+    if (!admission.isDelayed && hasResult && this.#nextPromotionAt.job > admission.submittedAt) {
+      this.#nextPromotionAt.job -= PROMOTION_INTERVAL_MS / RESULTS_PER_PROMOTION;
       this.#tokenlessUntil = admission.submittedAt + MAX_RESULT_AGE_MS;
     }
     if (admission.isDelayed && hasResult && isJob(admission)) {

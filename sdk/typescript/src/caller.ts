@@ -5,6 +5,7 @@ import { type CallClass, ClassState, classifyCall } from "./call-class.js";
 import { DetourSelector } from "./detour-selector.js";
 import { SunreachError } from "./error.js";
 import { type Error as ErrorDetail, ErrorSchema, Outcome } from "./generated/sunreach/v1/common_pb.js";
+import type { OutageLimiter } from "./outage-limiter.js";
 import { Semaphore } from "./semaphore.js";
 import { setSilenceInterval, sleep, watchAbort } from "./timing.js";
 import { type AttemptResult, describeFailure, type HttpCall, needsDetour, type Transport } from "./transport.js";
@@ -16,7 +17,7 @@ const UNREACHABLE_BACKOFF_STEP_MS = 25;
 const MAX_UNREACHABLE_BACKOFF_MS = 500;
 /** Bounds the interval at which a call polls an empty retry budget. */
 const MAX_BUDGET_BACKOFF_MS = 1000;
-/** Bounds the calls of a class that wait to retry after `overloaded`, so that an overload leaves no backlog behind. */
+/** Bounds the calls of a class that wait to retry after `overloaded`. Others join the backlog, or fail. */
 const MAX_RETRY_QUEUE_LENGTH = 16_384;
 /** Bounds the running calls that cannot be batched, such as issuePlayerToken, because each occupies a connection. */
 const MAX_UNBATCHED_CALL_COUNT = 64;
@@ -38,6 +39,10 @@ interface Execution {
   holdsToken?: boolean;
   /** The index of the endpoint that gets the next attempt instead of the selected one. */
   detourIndex?: number | undefined;
+  /** Is set from a refusal that shows an outage until an attempt reaches the shard. */
+  outage?: OutageLimiter | undefined;
+  /** Counts the retries that have been due, whether they were sent or skipped. */
+  retryCount: number;
 }
 
 /** Retries calls by the rules of the outcomes. */
@@ -112,7 +117,7 @@ export class Caller {
   }
 
   async #runCall(
-    { call, admission, classState }: Omit<Execution, "lateResults" | "timeoutCount">,
+    { call, admission, classState }: Omit<Execution, "lateResults" | "timeoutCount" | "retryCount">,
     observeToken: (token: string) => void,
   ): Promise<JsonValue> {
     const completion = new AbortController();
@@ -122,6 +127,7 @@ export class Caller {
       classState,
       lateResults: [],
       timeoutCount: 0,
+      retryCount: 0,
     };
     const stopWatching = watchAbort(call.signal, () => completion.abort(call.signal?.reason));
     let holdsPermit = false;
@@ -153,7 +159,8 @@ export class Caller {
     let mayRefreshToken = this.transport.refreshesToken;
     let previousResult: AttemptResult | undefined;
     let refusingIndexes: number[] = [];
-    for (let attemptCount = 1; ; attemptCount++) {
+    for (;;) {
+      const attemptedAt = performance.now();
       const endpointIndex = execution.detourIndex ?? this.transport.endpoints.getIndex();
       let result = await this.#runAttempt(execution, endpointIndex);
       // The answer to the previous attempt says more than one that has ended unsent.
@@ -162,6 +169,8 @@ export class Caller {
       if (execution.detourIndex !== undefined && !this.#detours.recordResult(endpointIndex, result)) {
         execution.detourIndex = undefined;
       }
+      const outage = classState.findOutageLimiter(call, result);
+      execution.outage = execution.outage?.recordResult(result) ? undefined : (outage ?? execution.outage);
       const { outcome, detail, body } = result;
       const isOverloaded = detail?.code === "overloaded";
       if (body || isOverloaded) {
@@ -191,16 +200,22 @@ export class Caller {
         [isRetryable, mayRefreshToken] = [true, false];
       }
       execution.holdsToken = false;
-      let delayMs = Math.max(detail?.retryAfterMs ?? 0, getBackoffMs(attemptCount, detail?.code));
+      let delayMs = getRetryDelayMs(++execution.retryCount, detail);
       if (needsDetour(call, result)) {
         refusingIndexes.push(endpointIndex);
         execution.detourIndex = this.#detours.selectDetour(refusingIndexes);
         [delayMs, refusingIndexes] = execution.detourIndex === undefined ? [delayMs, []] : [0, refusingIndexes];
       }
-      classState.retryQueueLength += Number(isOverloaded);
-      const isQueueFull = isOverloaded && classState.retryQueueLength > MAX_RETRY_QUEUE_LENGTH;
-      const canRetry = isRetryable && !isQueueFull && (await this.#waitForRetry(execution, delayMs, isOverloaded));
-      classState.retryQueueLength -= Number(isOverloaded);
+      let canRetry = isRetryable;
+      if (canRetry && outage && delayMs > 0) {
+        canRetry = await this.#waitForOutageRetry(execution, outage, attemptedAt, detail);
+      } else if (canRetry && isOverloaded && classState.retryQueueLength >= MAX_RETRY_QUEUE_LENGTH) {
+        canRetry = await this.#waitInBacklog(execution);
+      } else if (canRetry) {
+        classState.retryQueueLength += Number(isOverloaded);
+        canRetry = await this.#waitForRetry(execution, delayMs, isOverloaded);
+        classState.retryQueueLength -= Number(isOverloaded);
+      }
       if (!canRetry) {
         throw uncertainOutcome && uncertainOutcome !== outcome
           ? new SunreachError(uncertainOutcome, describeUncertainty(uncertainOutcome, detail), call.key, detail)
@@ -259,12 +274,48 @@ export class Caller {
     return failure;
   }
 
+  /** Is for a refused call beyond the retry queue. Returns false if it ends first, or has a timeout of the caller's. */
+  async #waitInBacklog({ call, admission, classState: { backlog } }: Execution): Promise<boolean> {
+    if (admission.defaultTimeoutMs === undefined || call.element === undefined || call.buildWatchRetry) {
+      return false;
+    }
+    backlog.extendDeadline(admission);
+    // The call counts as running meanwhile, which limits the rate of refusals.
+    if (!(await sleep(Math.min(MAX_BUDGET_BACKOFF_MS, admission.deadline - performance.now()), call.signal))) {
+      return false;
+    }
+    backlog.releaseSlot(admission);
+    return backlog.waitForStart(admission);
+  }
+
+  /** Returns false if the call ends before outage admits a retry. Those are due at the same times as without a limit. */
+  async #waitForOutageRetry(
+    execution: Execution,
+    outage: OutageLimiter,
+    attemptedAt: number,
+    detail: ErrorDetail | undefined,
+  ): Promise<boolean> {
+    const { call, admission, classState } = execution;
+    // The call must not push those for running cells into the backlog. Bulk work stays counted, which paces its job.
+    if (!admission.isBulk) {
+      classState.backlog.releaseSlot(admission);
+    }
+    for (let delayMs = addJitter(getRetryDelayMs(execution.retryCount, detail)); ; execution.retryCount++) {
+      if (performance.now() + delayMs >= admission.deadline || !(await sleep(delayMs, call.signal))) {
+        return false;
+      }
+      delayMs = addJitter(getRetryDelayMs(execution.retryCount + 1, detail));
+      if (outage.admitRetry(attemptedAt, admission.deadline, delayMs)) {
+        return true;
+      }
+    }
+  }
+
   /** Returns false if the call ends before its retry may start. It doubles delayMs while a needed token is missing. */
   async #waitForRetry(execution: Execution, delayMs: number, needsToken: boolean): Promise<boolean> {
     const { call, admission, classState } = execution;
     for (let baseMs = delayMs; ; baseMs = Math.min(2 * baseMs, MAX_BUDGET_BACKOFF_MS)) {
-      // Jitter spreads the retries of requests that failed together.
-      const jitteredMs = baseMs * (1 + Math.random() / 4);
+      const jitteredMs = addJitter(baseMs);
       if (needsToken) {
         classState.backlog.extendDeadline(admission);
       } else if (performance.now() + jitteredMs >= admission.deadline) {
@@ -291,6 +342,15 @@ function describeUncertainty(outcome: Outcome, last: ErrorDetail | undefined): E
   return outcome === Outcome.UNKNOWN
     ? create(ErrorSchema, { code: "unknown", message, retryAfterMs: last?.retryAfterMs ?? 0 })
     : undefined;
+}
+
+/** Spreads the retries of requests that failed together. */
+function addJitter(delayMs: number): number {
+  return delayMs * (1 + Math.random() / 4);
+}
+
+function getRetryDelayMs(retryNumber: number, detail: ErrorDetail | undefined): number {
+  return Math.max(detail?.retryAfterMs ?? 0, getBackoffMs(retryNumber, detail?.code));
 }
 
 function getBackoffMs(attemptCount: number, code: string | undefined): number {

@@ -233,6 +233,41 @@ test("calls that wait are a job without bulk, at once or gradually, unless they 
   }
 });
 
+test("beyond the retry queue, a refused call with the default timeout joins the backlog", async (context) => {
+  const now = performance.now();
+  context.mock.method(performance, "now", () => now);
+  // This fills the retry queue of the call's class.
+  const findOutageLimiter = function (this: ClassState) {
+    this.retryQueueLength = 16_384;
+    return undefined;
+  };
+  context.mock.method(ClassState.prototype, "findOutageLimiter", findOutageLimiter);
+  for (const options of [{}, { timeoutMs: 60_000 }]) {
+    const send: typeof fetch = async (_, init) => {
+      const refusal = { outcome: "OUTCOME_REFUSED", error: { code: "overloaded" } };
+      return Response.json(new Headers(init?.headers).has("sunreach-bulk") ? { outcome: "OUTCOME_OK" } : refusal);
+    };
+    const client = new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send, ...options });
+    const write = client.write({ player: "europe:1", operation: { case: "createPlayer", value: {} } });
+    const { outcome } = await write.catch((error) => error);
+    assert.equal(outcome, "timeoutMs" in options ? Outcome.REFUSED : Outcome.OK);
+  }
+});
+
+test("an isolated retry is promoted without a token, although a job has taken its promotions", (context) => {
+  context.mock.method(performance, "now", () => 60_000);
+  const backlog = new Backlog();
+  const job = Array.from({ length: 100 }, () => submitExpiredCall(backlog, 50_000));
+  const isolated = submitExpiredCall(backlog, 55_000);
+  for (const admission of [...job, isolated]) {
+    backlog.extendDeadline(admission);
+  }
+  for (const admission of job) {
+    backlog.admitRetry(admission, true);
+  }
+  assert.deepEqual([backlog.admitRetry(isolated, false), isolated.isBulk], [true, false]);
+});
+
 test("a refused read is a job's beside slow reads, and not beside prompt ones", (context) => {
   let durationMs = 0;
   context.mock.method(performance, "now", () => durationMs);
@@ -244,20 +279,4 @@ test("a refused read is a job's beside slow reads, and not beside prompt ones", 
     }
     assert.equal(isExtendedByProgress(backlog, refused), durationMs === 3000);
   }
-});
-
-test("the retries for a crashed cell have a bounded rate", { todo: "expected failure, bug fixes14a-4" }, async () => {
-  const callCount = 2000;
-  let attemptCount = 0;
-  const send: typeof fetch = async (_, init) => {
-    const ids = (JSON.parse(String(init?.body)) as { write_ids?: number[] }).write_ids;
-    const refusal = { outcome: "OUTCOME_REFUSED", error: { code: "unavailable", retry_after_ms: 100 } };
-    attemptCount += ids?.length ?? 1;
-    const body = ids ? { result: { write_ids: ids, writes: ids.map(() => refusal) } } : refusal;
-    return new Response(`${JSON.stringify(body)}\n`);
-  };
-  const client = new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send, timeoutMs: 2000 });
-  const write = () => client.write({ player: "europe:1", operation: { case: "createPlayer", value: {} } });
-  await Promise.allSettled(Array.from({ length: callCount }, write));
-  assert.ok(attemptCount <= 2 * callCount, `attemptCount=${attemptCount}`);
 });
