@@ -153,15 +153,20 @@ func (s *State) checkAbandonment(request *command.Command, playerRecord *idempot
 	if includesPlayer && !playerRecord.IsRejected() {
 		return playerRecord.Result
 	}
-	serviceID := request.Key.GetServiceID()
+	serviceID, closure := request.Key.GetServiceID(), command.Passed
+	if includesPlayer && !s.context.Superseded.MarksAnyAbandonment {
+		closure = s.accounts.CheckSuccessor(request.Player.Account)
+	}
 	switch record, status := s.checkServiceID(serviceID); {
 	case status == idempotency.StatusNeedsLookup:
 		return command.NewResult(command.CodeNeedsLookup)
-	case status == idempotency.StatusNew && !request.IsByPlayer():
+	case status == idempotency.StatusNew && !request.IsByPlayer() && closure.Code != command.CodePlayerErased:
 		request.Key, request.CanonicalKey, s.keyCheck.playerResult = serviceID, command.KeyID{}, playerRecord.Result
 		return command.Passed
 	case !includesPlayer || status.HasRecord() && (!record.IsRejected() || !request.IsByPlayer() && s.continuesAbandonment(&record.Result)):
 		return command.NewRedirectResult(serviceID)
+	case closure.Code != 0:
+		return closure
 	}
 	return playerRecord.Result
 }

@@ -728,3 +728,5 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes15b-1: during a cut, idle watches of remote listings delayed local writes](fixes15b-1-watches-delay-writes-during-a-cut.md)
 - [Two tests failed on a loaded machine](two-tests-depend-on-the-load.md)
 - [fixes16a-2 and fixes16a-3: a steady job loses calls beside an outage, or after a pause (open)](fixes16a-2-steady-job-beside-an-outage.md)
+- [core17-1, core17-2: a player's rejection hid a service's later write under its key](core17-1-rejection-hides-a-service-write.md)
+- [lag-1: a new leader without a readable backlog reported too small a lag](lag-1-estimate-without-a-backlog.md)

@@ -26,6 +26,17 @@ func (m *Module) CheckInheritance(account uint64, key command.KeyID, inherited *
 	return command.Passed
 }
 
+// CheckSuccessor passes unless the player has gone on to a later ID, where a service's write can have executed under any key that has none here.
+func (m *Module) CheckSuccessor(accountNumber uint64) command.Result {
+	switch account := m.Holdings.GetAccount(m.Holdings.FindPlayer(accountNumber)); {
+	case account.Standing == holdings.StandingMoved:
+		return command.NewPlayerResult(command.CodePlayerMoved, account.Successor, true)
+	case account.Standing == holdings.StandingErased && account.Successor != topology.PlayerID{}:
+		return command.NewResult(command.CodePlayerErased)
+	}
+	return command.Passed
+}
+
 // IsConclusive reports whether a final or pending record was made with the knowledge of the earlier IDs' records. It
 // is false for a rejection from before the player's arrival, which has no version.
 func IsConclusive(record *idempotency.Record) bool {

@@ -162,6 +162,7 @@ func TestAbandonmentUnderAnEarlierIDIsFinal(t *testing.T) {
 		w.RequireProbedWrite("player_moved", ana, "unrecorded", mintGems)
 		w.RequireProbedWrite("player_moved", ana, "retried", mintGems)
 		retried := w.RequireProbedWrite("ok", "south:1", "retried", mintGems)
+		direct := w.RequireProbedWrite("ok", "south:1", "direct", mintGems)
 		w.RequireProbedWrite("ok", "south:1", w.NewKey(), erase)
 		w.RequireProbedWrite("player_erased", ana, "unrecorded", "abandon_key {}")
 		status := w.SendQuery("get_request_status {player: %q idempotency_key: 'absent'}", ana)
@@ -172,6 +173,7 @@ func TestAbandonmentUnderAnEarlierIDIsFinal(t *testing.T) {
 		}
 		w.RequireProbedWrite("player_moved", ana, "unused", "abandon_key {}")
 		economytest.RequireEqual(t, "result after the erasure", w.RequireProbedWrite("ok", ana, "retried", "abandon_key {}"), retried)
+		economytest.RequireEqual(t, "result of a key that the old ID lacks", w.RequireProbedWrite("ok", ana, "direct", "abandon_key {}"), direct)
 	}
 }
 
@@ -210,6 +212,26 @@ func TestPlayersRecordHidesNoWriteOfAnErasedLaterID(t *testing.T) {
 	w.RequireProbedWrite("ok", "south:1", "erasure", erase)
 	status := w.SendQuery("get_request_status {player: %q idempotency_key: 'shared'}", ana)
 	economytest.RequireEqual(t, "code", status.GetError().GetCode(), "player_erased")
+}
+
+func TestEarlierIDDoesNotAnswerWithAPlayersRejection(t *testing.T) {
+	for _, isRetriedUnderOldID := range []bool{false, true} {
+		w := economytest.NewCheckedWorld(t)
+		ana := w.AddPlayer(0, 10)
+		w.RequireRedirectedWrite("insufficient_funds", economytest.KeyedWrite{Player: ana, Key: "shared", Text: fmt.Sprintf(economytest.TransferFormat, w.AddPlayer(0, 1), 50), IsByPlayer: true})
+		w.RequireWrite("ok", ana, moveFormat, "south:1")
+		if isRetriedUnderOldID {
+			w.RequireProbedWrite("player_moved", ana, "shared", mintGems)
+		}
+		w.RequireProbedWrite("ok", "south:1", "shared", mintGems)
+		for _, expected := range []string{"player_moved", "player_erased"} {
+			economytest.RequireEqual(t, "code of the status", w.SendProbedQuery(statusFormat, ana, "shared", true).GetError().GetCode(), expected)
+			w.RequireRedirectedWrite(expected, economytest.KeyedWrite{Player: ana, Key: "shared", Text: "abandon_key {}", IsByPlayer: true})
+			w.RequireProbedWrite("ok", "south:1", "erasure", erase)
+		}
+		w.RequireProbedWrite("ok", ana, "shared", "abandon_key {include_player_writes: true}")
+		w.RequireProbedWrite("ok", ana, "shared", "abandon_key {}")
+	}
 }
 
 func TestAnnouncementWithoutAMoveBlocksNothing(t *testing.T) {

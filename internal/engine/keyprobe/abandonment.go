@@ -2,6 +2,7 @@ package keyprobe
 
 import (
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/account"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/inheritance"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -13,7 +14,7 @@ import (
 
 func isAbandonmentStep(call *rpc.Call) bool {
 	code := call.Result.Code
-	isClosed := code == command.CodePlayerMoved || code == command.CodePlayerErased && call.MovedResult != nil
+	isClosed := code == command.CodePlayerMoved || code == command.CodePlayerErased
 	return (isClosed && !call.HasCurrentPlayer || code == command.CodeKeyAbandoned && call.MovedResult != nil) &&
 		call.Header.Operation == command.OperationAbandonKey && len(call.ProbeStack) == 0
 }
@@ -49,7 +50,7 @@ func (p probe) forwardAbandonment(abandonment *command.Command, successor topolo
 	call := p.call
 	if call.MovedResult == nil {
 		call.MovedResult = new(call.Result)
-		call.MovedResult.SetNamedPlayer(successor, true)
+		account.RestoreSuccessor(call.MovedResult, successor)
 	}
 	abandonment.SetKey(successor, string(call.IdempotencyKey))
 	abandonment.Inheritance, abandonment.KeyProbe = nil, 0

@@ -138,6 +138,23 @@ func TestRoundDuringATurnIsProposedAtItsEnd(t *testing.T) {
 	s.RequireCodes(t, command.CodeOK)
 }
 
+func TestAbandonmentReportsARecordedRejectionOnlyAfterARead(t *testing.T) {
+	t.Parallel()
+	s := newTestShard(t)
+	s.proposeWrite(1, `transfer {recipient: "west:2" amounts {asset: "gold" quantity: 1}}`)
+	s.finishCycle()
+	s.RequireCodes(t, command.CodePlayerNotFound)
+	abandonment := s.replica.NewWrite(t, 1, "abandon_key {}")
+	abandonment.Origin = 2
+	s.sequencer.AcceptCall(abandonment)
+	s.sequencer.RequestReads()
+	s.finishCycle()
+	s.RequireCodes(t)
+	s.status.ConfirmedReadTicket++
+	s.finishCycle()
+	s.RequireCodes(t, command.CodePlayerNotFound)
+}
+
 func TestReadWaitsForARoundThatStartsAfterIt(t *testing.T) {
 	t.Parallel()
 	s := newTestShard(t)

@@ -123,11 +123,12 @@ func (s *Sequencer) isLikelyDuplicate(call *rpc.Call) bool {
 }
 
 // answerDuplicate takes a write whose key has a result, without a log entry. A
-// final result never changes, but a later leader may have decided a key that is
-// pending here, so that answer is a read.
+// final result never changes, but a later leader may have decided a key that is pending here, or have
+// executed a service's write under the key of a player's rejection, which abandon_key reports. Those answers are reads.
 func (s *Sequencer) answerDuplicate(call *rpc.Call) (isRecorded bool) {
 	result, isRecorded := s.replica.Worker.GetState().FindResult(call.Command, call.KeyLookupResult)
-	if result.Code == command.CodePending {
+	isRejectedAbandonment := isRecorded && call.Header.Operation == command.OperationAbandonKey && result.Code.Outcome() == command.OutcomeRejected
+	if result.Code == command.CodePending || isRejectedAbandonment {
 		s.enqueueRead(call)
 	} else if isRecorded {
 		s.completeWrite(call, result)

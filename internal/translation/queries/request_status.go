@@ -6,7 +6,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/account"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
 	"github.com/sulvane/sunreach/internal/economy/inheritance"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -24,10 +23,8 @@ type statusLookup struct {
 	spelledID, canonicalID, variantID command.KeyID
 	byID                              map[command.KeyID]keyLookup
 	needsDisk                         bool
-	// successor is zero unless the player has moved.
-	successor topology.PlayerID
-	// hasErasedSuccessor says that the player has moved, and was then erased.
-	hasErasedSuccessor bool
+	// closure is the result of account.Module.CheckSuccessor.
+	closure command.Result
 	// inherited is nil, or has the records of the player's earlier IDs.
 	inherited *inheritance.Inheritance
 	reader    kv.Reader
@@ -48,6 +45,7 @@ func (r *Reader) queryKeyStatus(player topology.PlayerID, key string, includesPl
 	if lookups.inherited = inherited; r.Accounts.MayInherit(player.Account) {
 		refusal = r.Accounts.CheckInheritance(player.Account, lookups.spelledID, inherited, false)
 	}
+	laterIDsKnowKeys := !r.Superseded.ProbesKeysInSequence
 	return finishQuery(lookups.needsDisk, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
 		lookups.reader = reader
 		found, failure := lookups.findAnswer(includesPlayer), command.NewResult(command.CodeKeyNotFound)
@@ -57,10 +55,8 @@ func (r *Reader) queryKeyStatus(player topology.PlayerID, key string, includesPl
 			return nil, lookups.err
 		case refusal.Code != 0 && !isAnsweredLocally:
 			failure = refusal
-		case lookups.successor != topology.PlayerID{} && (!found.status.HasRecord() || found.record.IsByPlayer && !includesPlayer):
-			failure = command.NewPlayerResult(command.CodePlayerMoved, lookups.successor, true) // The write may have executed there.
-		case lookups.hasErasedSuccessor && (!found.status.HasRecord() || found.record.IsByPlayer && !includesPlayer):
-			failure = command.NewResult(command.CodePlayerErased)
+		case lookups.closure.Code != 0 && (!found.status.HasRecord() || found.record.IsByPlayer && (!includesPlayer || found.record.IsRejected() && laterIDsKnowKeys)):
+			failure = lookups.closure // The write may have executed under a later ID.
 		case found.record.IsByPlayer && !includesPlayer:
 			failure.MarkPlayerWrite()
 		default:
@@ -73,11 +69,7 @@ func (r *Reader) queryKeyStatus(player topology.PlayerID, key string, includesPl
 func (r *Reader) startStatusLookup(player topology.PlayerID, key string) *statusLookup {
 	lookups := &statusLookup{spelledID: command.NewKeyID(player, key), canonicalID: command.NewCanonicalKeyID(player, key), byID: map[command.KeyID]keyLookup{}}
 	lookups.variantID = command.NewVariantKeyID(player, key)
-	if current := r.Holdings.GetAccount(r.Holdings.FindPlayer(player.Account)); current.Standing == holdings.StandingMoved {
-		lookups.successor = current.Successor
-	} else {
-		lookups.hasErasedSuccessor = current.Standing == holdings.StandingErased && current.Successor != topology.PlayerID{}
-	}
+	lookups.closure = r.Accounts.CheckSuccessor(player.Account)
 	for _, spelling := range [...]command.KeyID{lookups.spelledID, lookups.canonicalID, lookups.variantID} {
 		if spelling == (command.KeyID{}) {
 			continue
@@ -97,8 +89,8 @@ func (s *statusLookup) findID(id command.KeyID) keyLookup {
 	if lookup.findOnDisk != nil && s.err == nil {
 		lookup.record, lookup.status, s.err = lookup.findOnDisk(s.reader)
 	}
-	if s.successor != (topology.PlayerID{}) {
-		account.RestoreSuccessor(&lookup.record.Result, s.successor)
+	if successor, _ := s.closure.GetNamedPlayer(); s.closure.Code == command.CodePlayerMoved {
+		account.RestoreSuccessor(&lookup.record.Result, successor)
 	}
 	if s.inherited != nil {
 		lookup.status = s.inherited.Override(id, &lookup.record, lookup.status)
