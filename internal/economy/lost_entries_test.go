@@ -72,7 +72,7 @@ func TestRestoredShardStaysBelowIDsOfNextRestore(t *testing.T) {
 		w.RequireWrite("id_rate_limited", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 33}}")
 		w.Now = w.Now.Add(2 * time.Second)
 		w.RequireWrite("id_rate_limited", economytest.Operator, dropFormat, 70_000, 1)
-		w.RequireWrite("id_rate_limited", economytest.Operator, dropFormat, 1, 3)
+		w.RequireWrite("id_rate_limited", economytest.Operator, dropFormat, 1, 9) // Three are on one shard.
 		drop := w.SendQuery("get_drop {drop_id: %d}", w.RequireWrite("ok", economytest.Operator, dropFormat, 60_000, 1).Reference).GetDrop()
 		const auctionSequenceMask = 1<<31 - 1
 		firstAuctionID := drop.GetAuctionListingIds()[0] & auctionSequenceMask

@@ -40,8 +40,8 @@ func (c *Context) AllocateUnarchivedID() uint64 {
 	return id
 }
 
-// AllocateDropAuctions returns the first of the sequence numbers of a drop's count auctions. Their IDs are on different
-// shards, which round differently, so each auction gets two numbers and uses the odd one.
+// AllocateDropAuctions returns the first of the sequence numbers for count auctions of a drop. Their IDs are on different
+// shards, which round differently, so each gets two numbers and uses the odd one.
 func (c *Context) AllocateDropAuctions(count uint64) uint64 {
 	return c.IDs.AllocateDropAuctions(count + c.countSkippedIDs(objectid.DropAuction, count))
 }

@@ -167,12 +167,12 @@ func TestDropWithManyAuctionsCanBeCreatedAfterRestore(t *testing.T) {
 	w := economytest.NewCheckedWorld(t)
 	w.BackUp()()
 	w.AdvanceTime(10 * time.Second)
-	key := w.QueueWrite(economytest.Operator, w.NewKey(), economytest.CreateDropFormat, "auction_count: 50 auction {starting_bid: 1} auction_duration_ms: 60000")
+	key := w.QueueWrite(economytest.Operator, w.NewKey(), economytest.CreateDropFormat, "auction_count: 1000 auction {starting_bid: 1} auction_duration_ms: 60000")
 	w.RunUntilIdle()
 	var failure error
 	if w.Results[key].Code != command.CodeOK {
 		w.RequireCode(key, "id_rate_limited")
-		failure = errors.New("a drop with 50 auctions is id_rate_limited 10 s after a restore")
+		failure = errors.New("a drop with 1,000 auctions is id_rate_limited 10 s after a restore")
 	}
 	expectedfailure.Require(t, "K58", failure)
 }

@@ -64,12 +64,14 @@ func (c *creation) reserveCreate(request *command.Command, operator *holdings.Pl
 	if result := c.checkEligibilityAsset(request.DropOptions.EligibilityAsset); result.Code != 0 {
 		return result
 	}
-	for kind, count := range [...]uint32{objectid.Serial: terms.StockCount + terms.AuctionCount, objectid.Drop: 1, objectid.DropAuction: terms.AuctionCount} {
+	layout, numbersAuctionsPerShard := c.GetJoinedLayout(), terms.AuctionCount > 0 && !c.Superseded.NumbersAuctionsAcrossShards
+	placement := Definition{Terms: terms, Options: request.DropOptions, layout: layout, numbersAuctionsPerShard: numbersAuctionsPerShard}
+	auctionSequenceCount := uint32(placement.countAuctionSequences(layout))
+	for kind, count := range [...]uint32{objectid.Serial: terms.StockCount + terms.AuctionCount, objectid.Drop: 1, objectid.DropAuction: auctionSequenceCount} {
 		if result := c.CheckIDs(objectid.Kind(kind), uint64(count)); result.Code != 0 {
 			return result
 		}
 	}
-	layout := c.GetJoinedLayout()
 	for region := topology.RegionID(len(layout)); int(region) < len(c.Layout); region++ {
 		if terms.RegionWeights[region] > 0 || request.DropOptions.Regions.Contains(region) {
 			return command.Result{Code: command.CodeRegionUnreachable, Region: region}
@@ -86,10 +88,11 @@ func (c *creation) reserveCreate(request *command.Command, operator *holdings.Pl
 	definition := Definition{
 		ID: c.AllocateIDs(objectid.Drop, 1), Version: 1, Terms: terms, Currency: request.Currency, Price: request.Price,
 		FirstSerial:          c.AllocateIDs(objectid.Serial, uint64(terms.StockCount+terms.AuctionCount)),
-		firstAuctionSequence: c.AllocateDropAuctions(uint64(terms.AuctionCount)),
+		firstAuctionSequence: c.AllocateDropAuctions(uint64(auctionSequenceCount)),
 		creationDigest:       digest,
 		hasOddAuctionIDs:     !c.Superseded.IssuesRoundedIDs,
 		Auction:              request.Auction, AuctionDurationMilliseconds: request.DurationMilliseconds,
+		numbersAuctionsPerShard: numbersAuctionsPerShard,
 	}
 	if !c.Superseded.OmitsDropOptions {
 		definition.Terms.BucketsPerRegion = 1 // One queue orders all of a region's buyers.

@@ -38,6 +38,7 @@ const (
 	definitionTagOddAuctionIDs
 	definitionTagCreationDigest
 	definitionTagMayBePostponed
+	definitionTagNumbersAuctionsPerShard
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,
@@ -96,6 +97,8 @@ type Definition struct {
 	creationDigest uint64
 	// MayBePostponed is set, from format.Version5, in a scheduled drop with auctions until the creator's log has opened it.
 	MayBePostponed bool
+	// numbersAuctionsPerShard says, from format.Version5, that auctions on different shards share sequence numbers.
+	numbersAuctionsPerShard bool
 }
 
 // merge returns the terms of the higher version, with the prevailing phase: a
@@ -155,24 +158,6 @@ func (d *Definition) getBucketShard(worldLayout topology.Layout, shard topology.
 	return topology.NewShardID(shard.Region(), (shard.Index()%d.countBuckets(region)+d.getRotation())%region.ShardCount)
 }
 
-// GetAuctionListingID spreads the auctioned copies over the regions that take part, then over shards.
-func (d *Definition) GetAuctionListingID(worldLayout topology.Layout, copyIndex int) uint64 {
-	layout := d.getLayout(worldLayout)
-	regions := make([]topology.RegionID, 0, topology.MaxRegionCount)
-	for region := range topology.RegionID(len(layout)) {
-		if d.Options.IncludesRegion(region) {
-			regions = append(regions, region)
-		}
-	}
-	region := regions[copyIndex%len(regions)]
-	shard := topology.NewShardID(region, (copyIndex/len(regions)+d.getRotation()+1)%layout[region].ShardCount)
-	sequence := d.firstAuctionSequence + uint64(copyIndex)
-	if d.hasOddAuctionIDs {
-		sequence = (sequence + uint64(copyIndex)) | 1
-	}
-	return objectid.NewDropAuction(shard, topology.GetObjectCreator(d.ID), sequence)
-}
-
 // visitAuctions visits the index and listing ID of each auctioned copy that shard has.
 func (d *Definition) visitAuctions(shard topology.ShardID, worldLayout topology.Layout, visit func(copyIndex int, id uint64)) {
 	for copyIndex := range int(d.Terms.AuctionCount) {
@@ -226,7 +211,7 @@ func (d *Definition) appendExtension(buffer []byte) []byte {
 	buffer = appendFlag(appendFlag(buffer, definitionTagCreatorAnnounced, d.isAnnounced), definitionTagDefersAuctions, d.defersAuctions)
 	buffer = wire.AppendOptional(buffer, definitionTagRescheduleVersion, uint64(d.rescheduleVersion))
 	buffer = wire.AppendOptional(appendFlag(buffer, definitionTagOddAuctionIDs, d.hasOddAuctionIDs), definitionTagCreationDigest, d.creationDigest)
-	return appendFlag(buffer, definitionTagMayBePostponed, d.MayBePostponed)
+	return appendFlag(appendFlag(buffer, definitionTagMayBePostponed, d.MayBePostponed), definitionTagNumbersAuctionsPerShard, d.numbersAuctionsPerShard)
 }
 
 func (d *Definition) readExtension(decoder *wire.Decoder) {
@@ -238,6 +223,7 @@ func (d *Definition) readExtension(decoder *wire.Decoder) {
 	d.rescheduleVersion = hlc.Timestamp(fields.ReadOptional(definitionTagRescheduleVersion))
 	d.hasOddAuctionIDs = fields.SkipTag(definitionTagOddAuctionIDs)
 	d.creationDigest, d.MayBePostponed = fields.ReadOptional(definitionTagCreationDigest), fields.SkipTag(definitionTagMayBePostponed)
+	d.numbersAuctionsPerShard = fields.SkipTag(definitionTagNumbersAuctionsPerShard)
 	if fields.Err() != nil || fields.Len() != 0 {
 		decoder.Fail()
 	}

@@ -24,7 +24,7 @@ type dormantDrop struct {
 	drawTimer flat.Handle
 }
 
-// auctionRange has the getAuctionKey of a drop's first and last auction. No two ranges overlap.
+// auctionRange has the least and the greatest getAuctionKey of a drop's auctions. No two ranges overlap.
 type auctionRange struct{ firstKey, lastKey, dropID uint64 }
 
 // getAuctionKey omits the shard that has the auction, which leaves its creator and sequence number.
@@ -45,8 +45,8 @@ func (r *registry) indexDrop(added *Drop) {
 	if id, exists := r.idsByDigest.Get(added.creationDigest); added.creationDigest != 0 && (!exists || added.ID < id) {
 		r.idsByDigest.Set(added.creationDigest, added.ID)
 	}
-	if count := int(added.Terms.AuctionCount); count > 0 {
-		keys := auctionRange{getAuctionKey(added.GetAuctionListingID(r.Layout, 0)), getAuctionKey(added.GetAuctionListingID(r.Layout, count-1)), added.ID}
+	if count := added.countAuctionSequences(r.Layout); count > 0 {
+		keys := auctionRange{getAuctionKey(added.buildAuctionID(r.Shard, 0)), getAuctionKey(added.buildAuctionID(r.Shard, count-1)), added.ID}
 		r.auctionRanges = slices.Insert(r.auctionRanges, r.findAuctionRange(keys.firstKey), keys)
 	}
 	if !added.defersAuctions && added.Options.AnnouncesAt != 0 {

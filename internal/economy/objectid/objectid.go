@@ -53,7 +53,7 @@ func GetKind(id uint64) Kind { return min(Kind(id>>kindShift&7), DropAuction) }
 func GetSequence(id uint64) uint64 { return id & sequenceMask }
 
 // NewDropAuction returns the listing ID of a drop's auctioned copy on shard.
-// sequence counts the auctioned copies of creator, the shard that created the
+// sequence is allocated by creator, the shard that created the
 // drop, which so knows the IDs without asking the shards that hold the listings.
 func NewDropAuction(shard, creator topology.ShardID, sequence uint64) uint64 {
 	return New(shard, DropAuction, uint64(creator)<<dropAuctionSequenceBits|sequence)

@@ -12,6 +12,8 @@ type untilVersion4 struct {
 	AdvancesShownClose bool
 	// ExpiresAuctionsBeforeOpeningIsFinal lets a drop's auction expire unsold although its creator may have postponed the drop.
 	ExpiresAuctionsBeforeOpeningIsFinal bool
+	// NumbersAuctionsAcrossShards gives each auction of a drop a sequence number of its own, although its ID has the shard too.
+	NumbersAuctionsAcrossShards bool
 	// OmitsRefusedBids logs nothing of a bid that the leader refuses, so its auction can close before the retry.
 	OmitsRefusedBids bool
 	// OmitsNearlyFullShards logs no shards that lack disk space, so requests to them use their reserve.
@@ -67,6 +69,7 @@ var rulesOfVersion4 = untilVersion4{
 	AdvancesShownClose:         true,
 
 	ExpiresAuctionsBeforeOpeningIsFinal: true,
+	NumbersAuctionsAcrossShards:         true,
 	LimitsGracePeriods:                  true,
 	RefusesUncertainBuyDates:            true,
 
