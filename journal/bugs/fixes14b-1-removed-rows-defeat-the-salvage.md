@@ -13,5 +13,6 @@
 - **Test.** `TestRowsOfAnEarlierPeerAreMergedWithoutTheRemovedOnes`, `TestSalvageCopyListsItsDeletedKeys`, `TestDiscardedMajorityContinuesFromAPeersCheckpoint`, `TestNoOverrideIsAdvisedWhilePeersSalvageTheirReplicas`.
   The tester's script passed 3 of 3 runs, within 7 s. With one node stopped early and the live state of the two others overwritten, 3 of 3 runs recovered within 9 s and kept every acknowledged write.
   `TestRandomDamageToLiveStateIsRepairedExactlyOrRefused` with 300 seeds recovered 276 instead of the earlier 251, with no wrong state.
+  The tester's rounds of random damage on real processes gave no wrong answer. Without an archive, round 14 left a shard without a leader, because no replica had an exact merge.
 - **Cost.** None outside a salvage. A download holds the shard's live state in memory.
 - **What remains** is part of [live-state-damaged-on-every-replica](live-state-damaged-on-every-replica.md): a compaction drops tombstones, so no replica may have an exact merge. A replica that lags behind the others' checkpoints cannot supply them.
