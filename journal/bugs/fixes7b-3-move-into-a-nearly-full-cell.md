@@ -22,3 +22,4 @@ A move still waited for space before version 5, and if the disks filled after it
   and a channel stays paused from its first batch beyond either allowance, which keeps its order. `TestMovesOfLargeInventoriesIntoACellWithNearlyFullDisksEnd`, `TestInventoriesHaveTheirOwnAllowanceInAPause`.
 - **Why inventories stay bounded.** Before version 5 no move is refused, so unbounded ones could fill the followers as in fixes14c-1. A follower reports only that it has reached its reserve, and that report's format is released.
   Its free space is also polled only once a second, in which a channel can deliver more than the critical reserve of a small disk.
+  `TestMoveOfAnInventoryBeyondTheAllowanceIntoACellWithNearlyFullDisksEnds` is the expected failure.

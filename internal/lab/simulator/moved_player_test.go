@@ -190,6 +190,33 @@ func TestMovesOfLargeInventoriesIntoACellWithNearlyFullDisksEnd(t *testing.T) {
 	}))
 }
 
+func TestMoveOfAnInventoryBeyondTheAllowanceIntoACellWithNearlyFullDisksEnds(t *testing.T) {
+	t.Parallel()
+	reportFailures(t, runCaseVariantAt(format.Version4, 0, func(s *script) {
+		newID, attributes := s.world.Regions.FormatPlayer(topology.PlayerID{Region: 1, Account: 7000}), `{"a":"`+strings.Repeat("x", 1000)+`"}`
+		for range 88 {
+			s.requireWrite(s.sender, `mint{reason:"seed" amounts{asset:"sword" quantity:100 attributes:%q}}`, attributes)
+		}
+		setNearlyFull := func(isNearlyFull bool) {
+			for _, member := range s.machines {
+				member.isDiskNearlyFull = isNearlyFull && member.region == 1
+			}
+			s.runFor(5 * time.Second)
+		}
+		entry := s.getCell()[0]
+		setNearlyFull(true)
+		s.beginAttempt(write{request: s.newRequest(s.sender, `move_player{new_player:%q}`, newID), entry: entry, acceptsRefusal: true})
+		s.runFor(15 * time.Second)
+		var failure error
+		if _, view := s.executeRead(s.getShard(newID), newPlayerQuery(newID)); view.GetPlayer() == nil {
+			failure = fmt.Errorf("new_player=%s cannot be read", newID)
+		}
+		expectedfailure.Require(t, "fixes7b-3", failure)
+		setNearlyFull(false)
+		s.requireGold(newID, 1000)
+	}))
+}
+
 func TestMoveBehindABacklogIntoACellWithNearlyFullDisksEnds(t *testing.T) {
 	t.Parallel()
 	reportFailures(t, runCaseVariantAt(format.Version4, 0, func(s *script) {
