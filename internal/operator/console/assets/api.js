@@ -18,21 +18,25 @@ export function setToken(token) {
   }
 }
 
-function readTokenRole() {
+function readTokenClaims() {
   try {
-    return JSON.parse(atob(getToken().split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))).role;
+    return JSON.parse(atob(getToken().split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))) ?? {};
   } catch {
-    return undefined; // The nodes validate the token.
+    return {}; // The nodes validate the token.
   }
 }
 
-/** Throws if there is no token, or it is read-only. Its tab must not change the stored writes, which another tab may be sending. */
-export function checkWritePermission() {
+/** Throws if there is no token, or it may not send request. Its tab must not change the stored writes, which another tab may be sending. */
+export function checkWritePermission(request) {
   if (getToken() === null) {
     throw new Error("Nothing was sent, because this tab is signed out. Sign in, and submit it again.");
   }
-  if (readTokenRole() === "read_only") {
+  const { role, scope } = readTokenClaims();
+  if (role === "read_only") {
     throw new Error("permission_denied: a token with role=read_only may not write");
+  }
+  if (scope && !scope.split(" ").some((operation) => operation in request)) {
+    throw new Error(`permission_denied: a token with scope="${scope}" may not send this write`);
   }
 }
 

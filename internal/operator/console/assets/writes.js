@@ -83,7 +83,7 @@ function settleWrites(state, write, earlierWrites, { response, undecided_regions
  * earlierKey is that of the open write that this one retries.
  */
 export async function executeWrite(request, description = Object.keys(request).join(" "), earlierKey = undefined) {
-  checkWritePermission();
+  checkWritePermission(request);
   const isSetting = Boolean(getSetting(request));
   const { write, earlierWrites } = await (isSetting ? storeSetting : storeOneTimeWrite)(request, description, earlierKey);
   const result = await sendWrite(write, earlierWrites);
@@ -122,7 +122,7 @@ export async function executeAndReport(request, description, earlierKey = undefi
 
 /** Is executeAndReport after a confirmation. A write with the same values that is open at any time during that lends its key. */
 export async function confirmWrite(description, request) {
-  checkWritePermission();
+  checkWritePermission(request);
   let earlierKey;
   const observeWrites = (writes) => {
     earlierKey = getSetting(request) ? undefined : (selectSubject(writes, getSubject(request))[0]?.key ?? earlierKey);
@@ -135,8 +135,8 @@ export async function confirmWrite(description, request) {
 }
 
 /** Drops the key of an open write after a confirmation, unless the write was sent again during that. */
-export async function forgetWrite({ key, description, sendCount }) {
-  checkWritePermission();
+export async function forgetWrite({ key, request, description, sendCount }) {
+  checkWritePermission(request);
   if (
     await confirmAction(`Forget "${description}"? It may have taken effect, or still do so, and submitting it again would then repeat it.`)
   ) {

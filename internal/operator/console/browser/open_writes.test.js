@@ -242,7 +242,6 @@ test("a submission that gets no key, or has a read-only token, does not abort a 
   const { respond } = await held;
   server.key = () => NO_NODE;
   assert.equal(await second.confirmForm(...SWITCH_FORM), NO_NODE.body);
-  const readOnlyToken = `header.${Buffer.from(JSON.stringify({ role: "read_only" })).toString("base64url")}.signature`;
   // The token is restored synchronously, so that no poll sends it.
   const clickWithToken = async (button, [path, token]) => {
     const { getToken, setToken } = await import(path);
@@ -251,9 +250,12 @@ test("a submission that gets no key, or has a read-only token, does not abort a 
     button.click();
     setToken(operatorToken);
   };
-  for (const name of ["Retry", "Forget"]) {
-    await second.page.getByRole("button", { name }).evaluate(clickWithToken, ["./api.js", readOnlyToken]);
-    assert.match(await second.readNotification(), /permission_denied/);
+  for (const claims of [{ role: "read_only" }, { role: "operator", scope: "none" }, { role: "operator", scope: "freeze_player mint" }]) {
+    const token = `header.${Buffer.from(JSON.stringify(claims)).toString("base64url")}.signature`;
+    for (const name of ["Retry", "Forget"]) {
+      await second.page.getByRole("button", { name }).evaluate(clickWithToken, ["./api.js", token]);
+      assert.match(await second.readNotification(), /permission_denied/);
+    }
   }
   respond(OK);
   assert.equal((await running).outcome, "OUTCOME_OK");

@@ -59,6 +59,15 @@ test("a server that stalls is not shown as healthy, and values show their age", 
   await tab.findPanel("Inventory").getByText("As of").waitFor({ state: "detached" });
 });
 
+test("the overview shows a region that is added while it is open", async (context) => {
+  const tab = await openTab(context, { overview: {} });
+  for (let count = 0; count < 2; count++) {
+    await tab.page.waitForResponse("**/api/overview?*");
+  }
+  await tab.mockApi({ overview: () => ({ ...realOverview, regions: [...realOverview.regions, "oceania"] }) });
+  await tab.waitForText("Regions", "oceania");
+});
+
 test("a value whose refresh fails is shown with its age and the error", async (context) => {
   const tab = await openTab(context);
   await tab.openAddress("player/europe:1");

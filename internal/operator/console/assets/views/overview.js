@@ -31,7 +31,7 @@ function Metrics({ history, staleAge }) {
 }
 
 function RegionsPanel({ history }) {
-  const listWriteRates = (name) => history.samples.map((sample) => sample.regions.get(name).writeRate);
+  const listWriteRates = (name) => history.samples.map((sample) => sample.regions.get(name)?.writeRate ?? 0);
   const columns = [
     { title: "Region", render: (name) => name },
     { title: "", render: (name) => renderSparkline("warning", listWriteRates(name)) },
