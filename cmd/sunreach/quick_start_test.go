@@ -31,6 +31,36 @@ func TestRecipes(t *testing.T) {
 	runShellPage(t, sunreach, "recipes.md", "--region europe --region oceania", "curl", "jq")
 }
 
+func TestRecipeDoesNotReportTheErrorOfARetryAsFinal(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "recipes.md", "jq")
+	document, err := os.ReadFile("../../docs/recipes.md")
+	requireNoError(t, err)
+	functions := regexp.MustCompile(`(?s)send_write\(\) .*?\nprint_result\(\) [^\n]*\n`).Find(document)
+	for firstOutcome, expected := range map[string]string{"PENDING": "unknown", "ERROR": "unauthenticated"} {
+		script := string(functions) + `call_api() {
+			if [ -e called ]; then outcome=ERROR; else outcome=` + firstOutcome + `; touch called; fi
+			echo '{"outcome": "OUTCOME_'$outcome'", "error": {"code": "unauthenticated"}}'
+		}
+		print_result europe:1 purchase '"buy": {}'`
+		output, err := newShell(t).createScriptCommand(t.Context(), script).CombinedOutput()
+		if result := strings.TrimSpace(string(output)); err != nil || result != expected {
+			t.Errorf("first_outcome=%s: result=%q error=%v, expected %s", firstOutcome, result, err, expected)
+		}
+	}
+}
+
+// requirePrograms skips the test without bash or one of programs, except in CI.
+func requirePrograms(t *testing.T, page string, programs ...string) {
+	for _, program := range append(programs, "bash") {
+		if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") == "" {
+			t.Skipf("%s needs %s", page, program)
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 // createScriptCommand returns a command that runs script with sunreach in its PATH.
 func (s *shell) createScriptCommand(ctx context.Context, script string) *exec.Cmd {
 	command := exec.CommandContext(ctx, "bash", "-c", script)
@@ -43,13 +73,7 @@ func (s *shell) createScriptCommand(ctx context.Context, script string) *exec.Cm
 // is the expected output, in which "..." matches anything. A block without one
 // must exit with status 0.
 func runShellPage(t *testing.T, sunreach *shell, page, devFlags string, programs ...string) {
-	for _, program := range append(programs, "bash") {
-		if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") == "" {
-			t.Skipf("%s needs %s", page, program)
-		} else if err != nil {
-			t.Fatal(err)
-		}
-	}
+	requirePrograms(t, page, programs...)
 	document, err := os.ReadFile("../../docs/" + page)
 	if err != nil {
 		t.Fatal(err)
