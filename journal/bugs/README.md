@@ -730,3 +730,8 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes16a-2 and fixes16a-3: a steady job loses calls beside an outage, or after a pause (open)](fixes16a-2-steady-job-beside-an-outage.md)
 - [core17-1, core17-2: a player's rejection hid a service's later write under its key](core17-1-rejection-hides-a-service-write.md)
 - [lag-1: a new leader without a readable backlog reported too small a lag](lag-1-estimate-without-a-backlog.md)
+- [clients17-1: `add-region` broke the overview of an open console](clients17-1-added-region-breaks-the-overview.md)
+- [clients17-2: a console tab whose token cannot write forgot an undecided write's key](clients17-2-scoped-tab-forgets-a-key.md)
+- [clients17-5: the recipes reported an error for a write that then executed](clients17-5-recipe-reports-error-for-pending-write.md)
+- [fixes14b-1: removed rows defeated the salvage of live state](fixes14b-1-removed-rows-defeat-the-salvage.md)
+- [A full retry queue failed the calls of a steady TypeScript or C# job](full-retry-queue-fails-a-job.md)
