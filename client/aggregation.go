@@ -138,7 +138,7 @@ func (t *routeTable) selectStream(call *Call, now time.Duration) *stream {
 
 // findUnconnectedLeader returns the presumed leader of call's shard if the client has no stream to it by choice.
 func (t *routeTable) findUnconnectedLeader(call *Call) *node {
-	if !call.hasShard || call.Read.GetGetDrop() != nil || call.shard.Region() != t.region || !t.isLargeRegion() {
+	if !call.hasShard || call.isGetDrop || call.shard.Region() != t.region || !t.isLargeRegion() {
 		return nil
 	}
 	if leader := t.leaders[call.shard.Index()].Load(); leader != nil && leader.isFirstConnectionPending(call.lane) {
@@ -175,5 +175,5 @@ func (n *node) hasRounds(class lane, now time.Duration) bool {
 }
 
 func (call *Call) needsIndex() bool {
-	return call.lane == laneDerivedRead && call.Read.GetWatchDrop() == nil
+	return call.lane == laneDerivedRead && !call.watch.isDrop
 }

@@ -34,8 +34,8 @@ const (
 // Call is one request over all of its attempts. The caller owns it, except
 // from Submit until Done is called, and may reuse it to avoid allocations.
 type Call struct {
-	// Write or Read is the request. Submit encodes it before returning and never
-	// modifies it. A write with wait_ms=0 completes as soon as it is pending.
+	// Write or Read is the request. Submit encodes it before returning, and the client neither
+	// modifies it nor reads it later. A write with wait_ms=0 completes as soon as it is pending.
 	Write *sunreachv1.WriteRequest
 	Read  *sunreachv1.ReadRequest
 	// Session, if set, supplies and collects the consistency token.
@@ -110,6 +110,10 @@ type callState struct {
 	// forged, and the node echoes it, so its elements must not enter the session.
 	untrustedToken *token.Token
 	isLeaderboard  bool
+	// These keep what later attempts need of the request, which its owner may modify once Submit has returned.
+	// search is nil for any other read, and has only the assets that select its partition.
+	search                     *sunreachv1.SearchListingsRequest
+	isGetDrop, hasGeneratedKey bool
 	// assetNameCache is set for a get_player whose stacks the client unpacks, and assetNames if its request has their checksum.
 	assetNameCache *assetNameCache
 	assetNames     *assetNames
@@ -199,7 +203,7 @@ func (call *Call) encodeWrite(c *Client) time.Duration {
 	call.encoded = grpccodec.AppendMessage(call.encoded[:0], call.Write)
 	if call.Key = call.Write.GetIdempotencyKey(); call.Key == "" && call.Write.GetAbandonKey() == nil {
 		// A key stored in the request would deduplicate the caller's next use of it.
-		call.Key = c.generateKey()
+		call.Key, call.hasGeneratedKey = c.generateKey(), true
 		call.encoded = protowire.AppendTag(call.encoded, idempotencyKeyField, protowire.BytesType)
 		call.encoded = protowire.AppendString(call.encoded, call.Key)
 	}
@@ -214,6 +218,7 @@ func (call *Call) encodeWrite(c *Client) time.Duration {
 func (call *Call) encodeRead() {
 	call.kind, call.minVersion = grpccodec.KindRead, apiversion.GetMinReadVersion(call.Read)
 	call.encoded = grpccodec.AppendMessage(call.encoded[:0], call.Read)
+	call.search, call.isGetDrop = copyPartitionAssets(call.Read.GetSearchListings()), call.Read.GetGetDrop() != nil
 }
 
 // decodeResponse stores the encoded response of an attempt.

@@ -56,7 +56,7 @@ func (c *Client) generateKey() string {
 
 // checkKeyTime takes a new sample if the code of call says that its generated key was misdated.
 func (c *Client) checkKeyTime(call *Call, code string) {
-	if (code == "key_in_future" || code == "key_expired") && call.Write.GetIdempotencyKey() == "" {
+	if (code == "key_in_future" || code == "key_expired") && call.hasGeneratedKey {
 		c.requestRefresh()
 	}
 }

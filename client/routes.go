@@ -218,7 +218,7 @@ func (t *routeTable) selectDirectStream(call *Call, now time.Duration) *stream {
 		}
 	}
 	// Every node shares the region's read of a drop, but each node with a viewer costs the reader a call per refresh.
-	if call.Read.GetGetDrop() != nil || call.Read.GetWatchDrop() != nil {
+	if call.isGetDrop || call.watch.isDrop {
 		return t.findStream(call.lane, t.getAggregatorIndex(rand.IntN(len(t.aggregators))), call.avoidedNode)
 	}
 	if !call.hasShard {

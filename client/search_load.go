@@ -91,7 +91,7 @@ func (m *searchMeter) countRelay(now time.Duration) (isExcessive bool) {
 
 // observeRelay suspects a node that has relayed call, unless that says nothing about its index.
 func (s *stream) observeRelay(call *Call, now time.Duration) {
-	table, search := s.client.routes.Load(), call.Read.GetSearchListings()
+	table, search := s.client.routes.Load(), call.search
 	if search == nil || table.hasIndexFor(s.node, search) && s.node.searches.countRelay(now) {
 		table.suspectNode(s.node, call, now)
 	}

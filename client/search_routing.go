@@ -44,10 +44,26 @@ func newPartitionRoutes(routes []*sunreachv1.NodeRoute, nodes []*node) *partitio
 	return created
 }
 
+// getPartitionAssets returns no assets for a search that needs the whole index.
+func getPartitionAssets(search *sunreachv1.SearchListingsRequest) []string {
+	if search.GetName() != "" || len(search.GetFilters()) > 0 {
+		return nil
+	}
+	return search.GetAssets()
+}
+
+// copyPartitionAssets returns a search that is routed like search, which may be nil, and shares no memory with it.
+func copyPartitionAssets(search *sunreachv1.SearchListingsRequest) *sunreachv1.SearchListingsRequest {
+	if search == nil {
+		return nil
+	}
+	return &sunreachv1.SearchListingsRequest{Assets: slices.Clone(getPartitionAssets(search))}
+}
+
 // findPartition returns the partition that can answer search, which may be nil.
 func (r *partitionRoutes) findPartition(search *sunreachv1.SearchListingsRequest) (partition int, exists bool) {
-	names := search.GetAssets()
-	if len(r.nodes) == 0 || len(names) == 0 || search.GetName() != "" || len(search.GetFilters()) > 0 {
+	names := getPartitionAssets(search)
+	if len(r.nodes) == 0 || len(names) == 0 {
 		return 0, false
 	}
 	partition = routing.GetAssetPartition(names[0], len(r.nodes))
@@ -85,7 +101,7 @@ var indexStreamGetters = [...]streamGetter{(*node).getHealthyStream, (*node).get
 
 // selectIndexStream returns the stream to a node with an index for call, or nil.
 func (t *routeTable) selectIndexStream(call *Call) *stream {
-	search := call.Read.GetSearchListings()
+	search := call.search
 	preferred, isExcess := t.partitions.selectNode(search)
 	if preferred == nil {
 		preferred = t.drawIndexNode()

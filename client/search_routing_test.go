@@ -69,6 +69,7 @@ func buildSearchTable(latencies ...time.Duration) *routeTable {
 
 func newSearchCall(assets ...string) *Call {
 	call := &Call{Read: &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: &sunreachv1.SearchListingsRequest{Assets: assets}}}}
+	call.encodeRead()
 	call.lane, call.class = laneDerivedRead, classSearch
 	return call
 }

@@ -301,7 +301,7 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 				if call.class == classSearch && detail.GetCode() == codeOverloaded && s.redirectRefusedSearch(call, now) {
 					continue
 				}
-				isSearch := call.Read.GetSearchListings() != nil && detail == nil
+				isSearch := call.search != nil && detail == nil
 				if call.ReadResponse.GetRelayed() {
 					s.observeRelay(call, now)
 				} else if isSearch {

@@ -11,9 +11,10 @@
 | --- | --- | --- |
 | TypeScript before | 183,587, limited by its processor | 9.1 s |
 | With the budget alone | 72,958 | 0.3 to 3.3 s in nine runs |
-| With both changes | | 0.54 and 0.57 s |
+| With both changes | | 0.54 and 0.57 s, and 0.08 s in a later run |
 | C# before, and after | | 0.44 and 0.32 s, with 44 and 32 s of CPU time |
 
+- **Recovery.** With 1,620 calls waiting per client, the last succeeded 1.34 to 1.37 s after the restart began, with and without the fix.
 - **Not built.** A limit per shard would be exact, but the HTTP clients know no shards, and the refusal names none. Doubling the delay would delay every recovery.
 - **Tests.** `TestRetriesInAnOutageAreBoundedAndResumeAtItsEnd`, `outage.test.ts`, `OutageTests.cs`.
 - **Cost.** None while a class's retries stay within 1,000 plus 100 a second. Beyond that, a retry that is due between a recovery and the first served probe waits for its next turn.

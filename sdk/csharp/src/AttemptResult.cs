@@ -26,6 +26,9 @@ namespace Sunreach
         internal static AttemptResult CreateUnknown(string message) =>
             new AttemptResult(Outcome.Unknown, null, new Error { Code = "unknown", Message = message });
 
+        internal static AttemptResult CreateOversized(string cause) =>
+            new AttemptResult(Outcome.Error, null, new Error { Code = "invalid_argument", Message = $"the request's URL or headers are too long ({cause}); a node accepts 16 KiB" });
+
         /// <summary>Describes an attempt that got no answer and certainly has no effect.</summary>
         internal static AttemptResult CreateUnavailable(string message) =>
             new AttemptResult(Outcome.Refused, null, new Error { Code = "unavailable", Message = message });

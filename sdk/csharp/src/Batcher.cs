@@ -10,6 +10,7 @@ namespace Sunreach
     /// <summary>Sends concurrent writes, or reads, in one HTTP request, which costs both sides far less than one each.</summary>
     internal sealed class Batcher
     {
+        private const int MaxPathLength = 8000;
         private const int MaxBatchLength = 256;
         // A character has at most six bytes, and a node accepts 4 MiB.
         private const int MaxBatchTextLength = 256 << 10;
@@ -41,7 +42,7 @@ namespace Sunreach
         internal async Task<AttemptResult> SendAsync(Call call, CancellationToken cancellationToken)
         {
             var attempt = new Attempt(call, cancellationToken);
-            if (Interlocked.Increment(ref _outstandingCount) == 1 || call.BatchElement == null || !_isPermitted)
+            if ((Interlocked.Increment(ref _outstandingCount) == 1 && !HasLongPath(call)) || call.BatchElement == null || !_isPermitted)
             {
                 _ = SendAloneAsync(attempt);
             }
@@ -62,6 +63,9 @@ namespace Sunreach
             return result;
         }
 
+        /// <summary>Such a read is sent in a batch even if it is alone, because servers and proxies limit URLs.</summary>
+        private static bool HasLongPath(Call call) => call.Target.Path.Length > MaxPathLength;
+
         private void FlushQueue()
         {
             List<Attempt> attempts;
@@ -71,7 +75,7 @@ namespace Sunreach
             {
                 var batch = SelectBatch(attempts, start);
                 start += batch.Count;
-                _ = batch.Count == 1 ? SendAloneAsync(batch[0]) : SendBatchAsync(batch);
+                _ = batch.Count == 1 && !HasLongPath(batch[0].Call) ? SendAloneAsync(batch[0]) : SendBatchAsync(batch);
             }
         }
 

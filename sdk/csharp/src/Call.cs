@@ -44,8 +44,7 @@ namespace Sunreach
         {
             if (!IsWatch || ServerWait > MaxWatchWait) return this;
             var waitMs = (uint)Math.Max(1, (ServerWait - elapsed).TotalMilliseconds); // Zero would select the default.
-            var request = new JsonObject();
-            foreach (var (name, value) in _request) request[name] = value;
+            var request = _request.CopyFields();
             request.Set("wait_ms", Codecs.UInt32, waitMs);
             return new Call(_route, request, TimeSpan.FromMilliseconds(waitMs));
         }

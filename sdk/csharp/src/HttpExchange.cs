@@ -88,8 +88,14 @@ namespace Sunreach
                     _stream = await _response.Content.ReadAsStreamAsync().ConfigureAwait(false);
                 }
                 if (_response.StatusCode == HttpStatusCode.OK) return await readSuccess(timer.Token).ConfigureAwait(false);
+                // An HTTP server sends these before it passes a request on, so they have no outcome.
+                if ((int)_response.StatusCode is 414 or 431) return AttemptResult.CreateOversized($"HTTP status {(int)_response.StatusCode}");
                 var text = await ReadTextAsync(stopsAtNewline: false, timer.Token).ConfigureAwait(false);
                 return AttemptResult.FromResponse(JsonParser.ParseObject(text));
+            }
+            catch (UriFormatException exception) when (_hasToken) // The endpoint is valid, and the path is escaped.
+            {
+                return AttemptResult.CreateOversized(exception.Message);
             }
             catch (Exception exception) // Handlers and token providers may throw anything.
             {

@@ -17,6 +17,14 @@ namespace Sunreach
 
         internal List<object?> GetList(string name) => GetValue(name) as List<object?> ?? new List<object?>();
 
+        /// <summary>Returns a shallow copy.</summary>
+        internal JsonObject CopyFields()
+        {
+            var copy = new JsonObject();
+            foreach (var (name, value) in this) copy[name] = value;
+            return copy;
+        }
+
         /// <summary>Sets a field unless value is the default of its type.</summary>
         internal void Set<T>(string name, Codec<T> codec, T value)
         {

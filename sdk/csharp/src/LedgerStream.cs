@@ -25,10 +25,10 @@ namespace Sunreach
             (_transport, _request, _maxOutage) = (transport, request, maxOutage);
 
         internal static async IAsyncEnumerable<LedgerBatch> ReadBatchesAsync(
-            Transport transport, Route route, Message request, TimeSpan? timeout, [EnumeratorCancellation] CancellationToken cancellationToken)
+            Transport transport, Route route, JsonObject request, TimeSpan? timeout, [EnumeratorCancellation] CancellationToken cancellationToken)
         {
             using var lifetime = CancellationTokenSource.CreateLinkedTokenSource(cancellationToken, transport.Lifetime);
-            var stream = new LedgerStream(transport, request.ToJson(), timeout ?? transport.Options.Timeout);
+            var stream = new LedgerStream(transport, request.CopyFields(), timeout ?? transport.Options.Timeout);
             while (true)
             {
                 using var exchange = new HttpExchange(transport, () => route.BuildTarget(stream._request), SilenceTimeout);

@@ -48,31 +48,33 @@ namespace Sunreach
         /// <exception cref="SunreachException">The outcome is not Ok. A cancelled write throws this too, because it may still take effect.</exception>
         public async Task<WriteResponse> WriteAsync(WriteRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default)
         {
+            // The caller may modify request once this has returned, so a repetition uses json.
+            var (json, wait) = (request.ToJson(), TimeSpan.FromMilliseconds(request.WaitMs ?? DefaultWriteWaitMs));
             // AbandonKey needs the key of another write, so the node reports a missing one.
             if (!string.IsNullOrEmpty(request.IdempotencyKey) || request.AbandonKey != null)
             {
-                return await SendWriteAsync(request, null, timeout, cancellationToken).ConfigureAwait(false);
+                return await SendWriteAsync(json, wait, null, timeout, cancellationToken).ConfigureAwait(false);
             }
             var (transport, clockOffset, startedAt) = (Caller.Transport, Caller.Transport.ClockOffset, Timing.Now);
             try
             {
-                return await SendWriteAsync(request, clockOffset, timeout, cancellationToken).ConfigureAwait(false);
+                return await SendWriteAsync(json, wait, clockOffset, timeout, cancellationToken).ConfigureAwait(false);
             }
             // These codes say that no attempt has taken effect, and their response has corrected the offset.
             catch (SunreachException exception) when (exception.Code is "key_in_future" or "key_expired" && transport.ClockOffset != clockOffset)
             {
                 if (!transport.Options.HasDefaultTimeout) timeout ??= transport.Options.Timeout;
                 if (timeout is TimeSpan limit && !Timing.IsInfinite(limit)) timeout = TimeSpan.FromTicks(Math.Max(0, (limit - (Timing.Now - startedAt)).Ticks));
-                return await SendWriteAsync(request, transport.ClockOffset, timeout, cancellationToken).ConfigureAwait(false);
+                return await SendWriteAsync(json, wait, transport.ClockOffset, timeout, cancellationToken).ConfigureAwait(false);
             }
         }
 
         /// <summary>Generates a key, dated by clockOffset, unless that is null.</summary>
-        private async Task<WriteResponse> SendWriteAsync(WriteRequest request, TimeSpan? clockOffset, TimeSpan? timeout, CancellationToken cancellationToken)
+        private async Task<WriteResponse> SendWriteAsync(JsonObject request, TimeSpan wait, TimeSpan? clockOffset, TimeSpan? timeout, CancellationToken cancellationToken)
         {
-            var json = request.ToJson();
+            var json = request.CopyFields();
             if (clockOffset != null) json["idempotency_key"] = IdempotencyKeys.GenerateKey(DateTimeOffset.UtcNow + clockOffset.Value);
-            var call = new Call(Route.Write, json, TimeSpan.FromMilliseconds(request.WaitMs ?? DefaultWriteWaitMs));
+            var call = new Call(Route.Write, json, wait);
             var body = await ExecuteAsync(call, null, timeout, cancellationToken).ConfigureAwait(false);
             return Codecs.WriteResponse.Decode(body);
         }

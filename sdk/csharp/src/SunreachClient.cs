@@ -21,12 +21,12 @@ namespace Sunreach
         /// </summary>
         public IAsyncEnumerable<LedgerBatch> StreamEventsAsync(
             StreamEventsRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
-            LedgerStream.ReadBatchesAsync(Caller.Transport, Route.StreamEvents, request, timeout, cancellationToken);
+            LedgerStream.ReadBatchesAsync(Caller.Transport, Route.StreamEvents, request.ToJson(), timeout, cancellationToken);
 
         /// <summary>Like StreamEventsAsync for all retained entries. Unless Follow is set, it ends after the last one.</summary>
         public IAsyncEnumerable<LedgerBatch> ExportLedgerAsync(
             ExportLedgerRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
-            LedgerStream.ReadBatchesAsync(Caller.Transport, Route.ExportLedger, request, timeout, cancellationToken);
+            LedgerStream.ReadBatchesAsync(Caller.Transport, Route.ExportLedger, request.ToJson(), timeout, cancellationToken);
 
         /// <summary>Closes the connections. Outstanding calls end as if they had timed out, and streams as if cancelled.</summary>
         public void Dispose() => Caller.Transport.Dispose();

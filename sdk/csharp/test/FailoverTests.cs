@@ -98,6 +98,61 @@ internal static class FailoverTests
         }
     }
 
+    public static async Task WriteUnderANewKeyIsTheRequestAsItWasAtTheCall()
+    {
+        var (sent, isModified) = (new List<JsonObject>(), new TaskCompletionSource());
+        using var client = CreateClient(1, async (request, cancellationToken) =>
+        {
+            await isModified.Task;
+            sent.Add(JsonParser.ParseObject(await request.Content!.ReadAsStringAsync(cancellationToken)));
+            var body = sent.Count == 1 ? """{"outcome":"OUTCOME_ERROR","error":{"code":"key_in_future"}}""" : Success;
+            return new() { Content = new StringContent(body), Headers = { Date = DateTimeOffset.UtcNow.AddHours(-1) } };
+        });
+        var request = new WriteRequest { Player = "europe:1", Mint = new() { Reason = "first" } };
+        var write = client.WriteAsync(request);
+        (request.Player, request.Mint.Reason) = ("europe:2", "second");
+        isModified.SetResult();
+        await write;
+        ExpectEqual(sent[0].GetString("idempotency_key") == sent[1].GetString("idempotency_key"), false);
+        sent.ForEach(body => body.Remove("idempotency_key"));
+        ExpectEqual(sent[1].ToString(), sent[0].ToString());
+    }
+
+    public static async Task StreamHasTheRequestAsItWasAtTheCall()
+    {
+        var queries = new List<string>();
+        using var client = CreateClient(1, (request, _) =>
+        {
+            queries.Add(request.RequestUri!.Query);
+            return Task.FromResult(new HttpResponseMessage { Content = new StringContent("""{"result":{"cursor":"1","is_last":true}}""" + "\n") });
+        });
+        var request = new ExportLedgerRequest { Regions = { "europe" } };
+        var batches = client.ExportLedgerAsync(request);
+        request.Regions[0] = "oceania";
+        for (var index = 0; index < 2; index++)
+        {
+            await foreach (var _ in batches) { }
+        }
+        ExpectEqual(string.Concat(queries), "?regions=europe?regions=europe");
+    }
+
+    public static async Task ReadWithALongUrlIsSentInABatchOrIsInvalidAtOnce()
+    {
+        // Uri accepts only the shorter name.
+        foreach (var (mayBatch, nameLength) in new[] { (true, 30_000), (false, 30_000), (false, 100_000) })
+        {
+            using var client = CreateClient(1, (request, _) =>
+            {
+                var (status, body) = request.RequestUri!.AbsolutePath != "/v1/batch" ? (431, "431 Request Header Fields Too Large")
+                    : mayBatch ? (200, """{"result":{"read_ids":["0"],"reads":[{"listing_page":{}}]}}""" + "\n")
+                    : (403, """{"outcome":"OUTCOME_ERROR","error":{"code":"permission_denied"}}""");
+                return Task.FromResult(new HttpResponseMessage((System.Net.HttpStatusCode)status) { Content = new StringContent(body) });
+            });
+            var search = client.SearchListingsAsync(new() { Currency = "gold", Name = new string('x', nameLength) });
+            await (mayBatch ? (Task)search : ExpectOutcomeAsync(search, Outcome.Error, "invalid_argument"));
+        }
+    }
+
     public static async Task DefaultTimeoutLastsWhileReadsGetSlowResponses()
     {
         var readCount = 0;

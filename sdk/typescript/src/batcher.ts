@@ -19,6 +19,8 @@ import {
 const MAX_BATCH_COUNT = 256;
 /** A character has at most three bytes, and a node accepts 4 MiB. */
 const MAX_BATCH_TEXT_LENGTH = 256 << 10;
+/** A read with a longer path is sent in a batch even if it is alone, because servers and proxies limit URLs. */
+const MAX_PATH_LENGTH = 8000;
 const SEND_WINDOW_MS = 1;
 /** A node sends a message every 100 ms. The margin is for a busy event loop, whose timers run before its I/O. */
 const SILENCE_TIMEOUT_MS = 1000;
@@ -94,9 +96,11 @@ export class Batcher {
     const live = queued.filter((attempt) => !hasEnded(attempt, now));
     // The transport fails these without sending them.
     this.#sendSingly(queued.filter((attempt) => hasEnded(attempt, now)));
-    while (live.length > 1) {
+    const needsBatch = (attempts: Attempt[]) =>
+      attempts.length > 1 || attempts.some(({ call }) => call.path.length > MAX_PATH_LENGTH);
+    while (needsBatch(live)) {
       const batch = takeBatch(live);
-      if (batch.length > 1) {
+      if (needsBatch(batch)) {
         void this.#sendBatch(batch);
       } else {
         this.#sendSingly(batch);

@@ -1,4 +1,4 @@
-import type { MessageInitShape } from "@bufbuild/protobuf";
+import { clone, create, type MessageInitShape } from "@bufbuild/protobuf";
 import { AssetNameCache } from "./asset-names.js";
 import { Caller } from "./caller.js";
 import {
@@ -34,12 +34,13 @@ export class Client extends Session {
     request: MessageInitShape<typeof StreamEventsRequestSchema>,
     options?: CallOptions,
   ): AsyncGenerator<LedgerBatch> {
+    const copy = clone(StreamEventsRequestSchema, create(StreamEventsRequestSchema, request));
     // A batch's cursor includes afterVersions, which would otherwise start those players again.
-    return followLedger(this.caller.transport, options, true, (cursor) =>
+    return followLedger(this.caller.transport, { ...options }, true, (cursor) =>
       buildCall(
         "POST /v1/events",
         StreamEventsRequestSchema,
-        cursor === undefined ? request : { players: request.players ?? [], cursor },
+        cursor === undefined ? copy : { players: copy.players, cursor },
       ),
     );
   }
@@ -49,8 +50,9 @@ export class Client extends Session {
     request: MessageInitShape<typeof ExportLedgerRequestSchema>,
     options?: CallOptions,
   ): AsyncGenerator<LedgerBatch> {
-    return followLedger(this.caller.transport, options, request.follow ?? false, (cursor = request.cursor ?? "") =>
-      buildCall("GET /v1/ledger", ExportLedgerRequestSchema, { ...request, cursor }),
+    const copy = clone(ExportLedgerRequestSchema, create(ExportLedgerRequestSchema, request));
+    return followLedger(this.caller.transport, { ...options }, copy.follow, (cursor = copy.cursor) =>
+      buildCall("GET /v1/ledger", ExportLedgerRequestSchema, { ...copy, cursor }),
     );
   }
 }

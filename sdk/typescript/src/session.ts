@@ -1,4 +1,4 @@
-import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import type { DescMessage, JsonObject, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import type { AssetNameCache } from "./asset-names.js";
 import type { Caller } from "./caller.js";
 import { SunreachError } from "./error.js";
@@ -53,39 +53,35 @@ export class Session {
    * Executes request and waits for its final result, retrying with the same key. It generates a key if request has
    * none. With waitMs: 0 it throws Outcome.PENDING instead of waiting.
    */
-  write(request: MessageInitShape<typeof WriteRequestSchema>, options?: CallOptions): Promise<WriteResponse> {
-    // abandon_key needs the key of another write, so the node reports a missing one.
-    if (request.idempotencyKey || request.operation?.case === "abandonKey") {
-      return this.#writeWithKey(request, request.idempotencyKey ?? "", options);
-    }
+  async write(request: MessageInitShape<typeof WriteRequestSchema>, options?: CallOptions): Promise<WriteResponse> {
     const { transport } = this.caller;
     const [startedAt, { clockOffsetMs }] = [performance.now(), transport];
-    return this.#writeWithKey(request, generateKey(Date.now() + clockOffsetMs), options).catch((error) => {
-      // These codes say that no attempt has taken effect, and their response has corrected the offset.
-      const isMisdated = error instanceof SunreachError && KEY_TIME_CODES.includes(error.code);
-      if (!isMisdated || transport.clockOffsetMs === clockOffsetMs) {
-        throw error;
-      }
-      const remaining = (options?.timeoutMs !== undefined || !transport.hasDefaultTimeout) && {
-        timeoutMs: (options?.timeoutMs ?? transport.timeoutMs) - (performance.now() - startedAt),
-      };
-      const key = generateKey(Date.now() + transport.clockOffsetMs);
-      return this.#writeWithKey(request, key, { ...options, ...remaining });
-    });
-  }
-
-  #writeWithKey(
-    request: MessageInitShape<typeof WriteRequestSchema>,
-    key: string,
-    options?: CallOptions,
-  ): Promise<WriteResponse> {
+    // abandon_key needs the key of another write, so the node reports a missing one.
+    const generatesKey = !request.idempotencyKey && request.operation?.case !== "abandonKey";
+    const key = generatesKey ? generateKey(Date.now() + clockOffsetMs) : (request.idempotencyKey ?? "");
     const waitMs = request.waitMs ?? DEFAULT_WRITE_WAIT_MS;
-    return this.#call(
+    // Only call is used from here on, because the caller may modify request and options once this has returned.
+    const call = encodeCall(
       economy.write,
       "POST /v1/write",
       { ...request, idempotencyKey: key },
       { ...options, key, waitMs },
     );
+    try {
+      return await this.#call(economy.write, call);
+    } catch (error) {
+      // These codes say that no attempt has taken effect, and their response has corrected the offset.
+      const isMisdated = error instanceof SunreachError && KEY_TIME_CODES.includes(error.code);
+      if (!generatesKey || !isMisdated || transport.clockOffsetMs === clockOffsetMs) {
+        throw error;
+      }
+      const remaining = (call.timeoutMs !== undefined || !transport.hasDefaultTimeout) && {
+        timeoutMs: (call.timeoutMs ?? transport.timeoutMs) - (performance.now() - startedAt),
+      };
+      const newKey = generateKey(Date.now() + transport.clockOffsetMs);
+      const body = { ...(call.element as JsonObject), idempotency_key: newKey };
+      return this.#call(economy.write, { ...call, ...remaining, key: newKey, body, element: body });
+    }
   }
 
   readonly #readPlayer = this.#bind(economy.getPlayer, "GET /v1/players/{player}");
@@ -148,34 +144,20 @@ export class Session {
       }
       const waitMs = "waitMs" in method.input.field ? fields.waitMs || DEFAULT_WATCH_WAIT_MS : 0;
       const watchOptions = waitMs > 0 && { timeoutMs: options?.timeoutMs ?? this.caller.transport.timeoutMs + waitMs };
-      return this.#call(
-        method,
-        route,
-        fields as MessageInitShape<Input>,
-        { ...options, ...watchOptions, waitMs },
-        untrustedToken,
-      );
+      const call = encodeCall(method, route, fields as MessageInitShape<Input>, {
+        ...options,
+        ...watchOptions,
+        waitMs,
+      });
+      return this.#call(method, call, untrustedToken);
     };
   }
 
   async #call<Input extends DescMessage, Output extends DescMessage>(
     method: Method<Input, Output>,
-    route: string,
-    request: MessageInitShape<Input>,
-    options: Omit<HttpCall, "path">,
+    call: HttpCall,
     untrustedToken = "",
   ): Promise<MessageShape<Output>> {
-    const query = ReadRequestSchema.field[method.localName as keyof typeof ReadRequestSchema.field];
-    const buildTarget = (fields: MessageInitShape<Input>) => {
-      // A node of an earlier release rejects the field bulk, and ignores its header.
-      const isBulk = (fields as { bulk?: boolean }).bulk === true;
-      const { message, ...target } = buildCall(route, method.input, isBulk ? { ...fields, bulk: false } : fields);
-      return { ...target, isBulk, element: options.key ? message : query && { [query.name]: message } };
-    };
-    const call: HttpCall = { ...options, ...buildTarget(request) };
-    if (method.input.typeName === WatchRequestSchema.typeName && (options.waitMs ?? 0) <= MAX_WATCH_WAIT_MS) {
-      call.buildWatchRetry = (waitMs) => buildTarget({ ...request, waitMs });
-    }
     const observeToken = (token: string) => {
       const observed = removeEchoedElements(token, untrustedToken);
       this.mergeToken(observed);
@@ -183,4 +165,25 @@ export class Session {
     };
     return parseResponse(method.output, await this.caller.execute(call, observeToken));
   }
+}
+
+/** The result shares no object with request, except that a watch keeps request, which has only scalar fields. */
+function encodeCall<Input extends DescMessage, Output extends DescMessage>(
+  method: Method<Input, Output>,
+  route: string,
+  request: MessageInitShape<Input>,
+  options: Omit<HttpCall, "path">,
+): HttpCall {
+  const query = ReadRequestSchema.field[method.localName as keyof typeof ReadRequestSchema.field];
+  const buildTarget = (fields: MessageInitShape<Input>) => {
+    // A node of an earlier release rejects the field bulk, and ignores its header.
+    const isBulk = (fields as { bulk?: boolean }).bulk === true;
+    const { message, ...target } = buildCall(route, method.input, isBulk ? { ...fields, bulk: false } : fields);
+    return { ...target, isBulk, element: options.key ? message : query && { [query.name]: message } };
+  };
+  const call: HttpCall = { ...options, ...buildTarget(request) };
+  if (method.input.typeName === WatchRequestSchema.typeName && (options.waitMs ?? 0) <= MAX_WATCH_WAIT_MS) {
+    call.buildWatchRetry = (waitMs) => buildTarget({ ...request, waitMs });
+  }
+  return call;
 }

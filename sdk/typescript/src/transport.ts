@@ -259,6 +259,12 @@ export function needsDetour(call: HttpCall, result: AttemptResult): boolean {
 
 /** Classifies a response. One that did not come from a node, such as a proxy's error page, is unknown. */
 export async function readResult(response: Response): Promise<AttemptResult> {
+  // An HTTP server sends these before it passes a request on, so they have no outcome.
+  if (response.status === 414 || response.status === 431) {
+    await response.body?.cancel();
+    const message = `the request's URL or headers are too long (HTTP status ${response.status}); a node accepts 16 KiB`;
+    return { outcome: Outcome.ERROR, detail: create(ErrorSchema, { code: "invalid_argument", message }) };
+  }
   const body = (await response.json()) as ResponseBody;
   if (response.status === 200) {
     return { outcome: Outcome.OK, body };
