@@ -735,3 +735,5 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [clients17-5: the recipes reported an error for a write that then executed](clients17-5-recipe-reports-error-for-pending-write.md)
 - [fixes14b-1: removed rows defeated the salvage of live state](fixes14b-1-removed-rows-defeat-the-salvage.md)
 - [A full retry queue failed the calls of a steady TypeScript or C# job](full-retry-queue-fails-a-job.md)
+- [clients17-3: a read with a long URL was retried until its timeout](clients17-3-long-url-is-retried.md)
+- [clients17-4: a write was executed for another player after its request object was reused](clients17-4-reused-request-pays-another-player.md)
