@@ -8,7 +8,6 @@ package trail
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -73,14 +72,15 @@ func IsStoredKey(key []byte) bool { return bytes.HasPrefix(key, storedPrefix) }
 type Trail struct {
 	context *apply.Context
 	stored  Summary
-	pending map[command.KeyID]*Action
-	// The decided actions stay in memory until their checkpoint has finished, which is before the next one begins.
-	nextActions, runningActions []*Action
+	pending map[command.KeyID]*cachedAction
+	cache   actionCache
+	// isSummaryDirty says that an action was stored since the last BeginCheckpoint.
+	isSummaryDirty bool
 }
 
 // New returns an empty trail, and registers its records.
 func New(context *apply.Context) *Trail {
-	t := &Trail{context: context, pending: map[command.KeyID]*Action{}}
+	t := &Trail{context: context, pending: map[command.KeyID]*cachedAction{}}
 	context.Records.Register(recordTrail, t)
 	return t
 }
@@ -97,11 +97,12 @@ func (t *Trail) AddAction(request *command.Command, result command.Result) {
 	added.Position = GetFirstPosition(added.Timestamp)
 	binary.BigEndian.PutUint16(added.Position[8:], uint16(t.context.Shard))
 	binary.BigEndian.PutUint64(added.Position[10:], ^(t.stored.Count + uint64(len(t.pending))))
+	cached := t.cache.addAction(added)
 	if result.Code != command.CodePending {
-		t.storeAction(added)
+		t.storeAction(cached, added)
 		return
 	}
-	t.pending[request.Key] = added
+	t.pending[request.Key] = cached
 	t.context.Records.Next.Set(formatPendingKey(request.Key), added.append(nil))
 }
 
@@ -113,17 +114,18 @@ func (t *Trail) CompleteAction(key command.KeyID, result command.Result) {
 	if pending := t.pending[key]; pending != nil {
 		delete(t.pending, key)
 		t.context.Records.Next.Delete(formatPendingKey(key))
-		decided := *pending
+		decided := *pending.Load()
 		decided.Result = result
-		t.storeAction(&decided)
+		t.storeAction(pending, &decided)
 	}
 }
 
-func (t *Trail) storeAction(decided *Action) {
+func (t *Trail) storeAction(cached *cachedAction, decided *Action) {
 	encoded := decided.append(nil)
 	t.stored.AddRecord(encoded)
 	t.context.Records.Next.Set(slices.Concat(storedPrefix, decided.Position[:]), encoded)
-	t.nextActions = append(t.nextActions, decided)
+	t.cache.setDecided(cached, decided)
+	t.isSummaryDirty = true
 }
 
 func formatPendingKey(key command.KeyID) []byte {
@@ -137,12 +139,13 @@ func (t *Trail) LoadRecord(key []byte, decoder *wire.Decoder) {
 		return
 	}
 	keyDecoder, loaded := wire.NewDecoder(key), readAction(decoder)
-	t.pending[command.ReadKeyID(&keyDecoder)] = &loaded
+	t.pending[command.ReadKeyID(&keyDecoder)] = t.cache.addAction(&loaded)
 }
 
 // BeginCheckpoint implements records.Set.
 func (t *Trail) BeginCheckpoint(batch *kv.Batch) {
-	if t.nextActions, t.runningActions = nil, t.nextActions; len(t.runningActions) > 0 {
+	if t.cache.beginCheckpoint(); t.isSummaryDirty {
+		t.isSummaryDirty = false
 		t.visitSummary(batch.Set)
 	}
 }
@@ -157,39 +160,6 @@ func (t *Trail) visitSummary(visit func(key, value []byte)) {
 func (t *Trail) VisitRecords(visit func(key, value []byte)) {
 	t.visitSummary(visit)
 	for key, pending := range t.pending {
-		visit(formatPendingKey(key), pending.append(nil))
+		visit(formatPendingKey(key), pending.Load().append(nil))
 	}
-}
-
-// View is the actions that the store may lack. It may be used on any goroutine.
-type View struct{ actions []*Action }
-
-// GetView returns a view of the current actions.
-func (t *Trail) GetView() View {
-	return View{slices.AppendSeq(slices.Concat(t.runningActions, t.nextActions), maps.Values(t.pending))}
-}
-
-// Scan visits the actions from first on, in order of position, until visit returns false.
-func (v View) Scan(reader kv.Reader, first Position, visit func(*Action) bool) error {
-	compare := func(action *Action, position Position) int { return bytes.Compare(action.Position[:], position[:]) }
-	slices.SortFunc(v.actions, func(a, b *Action) int { return compare(a, b.Position) })
-	firstIndex, _ := slices.BinarySearchFunc(v.actions, first, compare)
-	inMemory, continues := v.actions[firstIndex:], true
-	var decoder wire.Decoder
-	err := reader.Scan(slices.Concat(storedPrefix, first[:]), kv.GetPrefixEnd(storedPrefix), func(_, value []byte) bool {
-		decoder = wire.NewDecoder(value)
-		stored := readAction(&decoder)
-		for ; continues && len(inMemory) > 0 && compare(inMemory[0], stored.Position) <= 0; inMemory = inMemory[1:] {
-			continues = inMemory[0].Position == stored.Position || visit(inMemory[0])
-		}
-		continues = continues && decoder.Err() == nil && visit(&stored)
-		return continues
-	})
-	if err != nil {
-		return err
-	}
-	for ; continues && len(inMemory) > 0; inMemory = inMemory[1:] {
-		continues = visit(inMemory[0])
-	}
-	return decoder.Err()
 }
