@@ -7,7 +7,7 @@
 **Fix.** If the player's next version is at least 65,536 above the given one, a restore lies between them, and only a ledger entry with that version proves that it was kept. Otherwise the stream ends with `cursor_expired`.
 The catch-up applies the same test, because a shard can be restored after the backfill.
 
-Storing each player's last version before the skip would be exact, but adds a field to every player. The gaps of the ledger do not say which versions they skip.
+Storing each player's last version before the skip would be exact, but adds a field to every player. Since [limits17-4](limits17-4-empty-claims-expire-stream.md), the gaps of the ledger must show a restore too.
 
 **Tests.** `TestStreamAcceptsOnlyVersionsThatARestoreHasKept` and `TestStreamThatIsCatchingUpNoticesTheLossOfItsVersion`.
 

@@ -107,6 +107,15 @@ func (c *Context) GetNextVersion(current uint64) uint64 {
 	return max(current, c.Epoch*versionsPerMillisecond) + 1
 }
 
+// GetMaxLostVersion returns a bound of the versions from before a shard's last restore, or zero if it has had none.
+// gapBounds are those of its ledger, whose last gap ends at the sequence that StartEpoch has returned.
+func GetMaxLostVersion(gapBounds []uint64) uint64 {
+	if len(gapBounds) == 0 {
+		return 0
+	}
+	return gapBounds[len(gapBounds)-1] / ledgerEntriesPerMillisecond * versionsPerMillisecond
+}
+
 // GetNextMovableVersion is GetNextVersion for an item's version or a lease epoch. Those move
 // between shards, so another shard's lost entries may have issued the successor of current.
 func (c *Context) GetNextMovableVersion(current uint64) uint64 {

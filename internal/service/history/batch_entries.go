@@ -8,6 +8,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -55,6 +56,16 @@ func (e *encodedEntries) release() {
 	*e = encodedEntries{}
 }
 
+// shardBounds has the size of a shard's catalog, and apply.GetMaxLostVersion, as of some entries or later.
+type shardBounds struct {
+	assetCount     uint32
+	maxLostVersion uint64
+}
+
+func getShardBounds(source *sunreachv1.ShardLedger) shardBounds {
+	return shardBounds{source.GetAssetCount(), apply.GetMaxLostVersion(source.GetGapBounds())}
+}
+
 // selectionReader has the buffers of addSelection.
 type selectionReader struct {
 	decoder ledger.Decoder
@@ -65,7 +76,7 @@ type selectionReader struct {
 var selectionReaderPool = sync.Pool{New: func() any { return new(selectionReader) }}
 
 // addSelection is addChunkEntry for each entry of a ledger.Selection.
-func (s *stream) addSelection(shard topology.ShardID, selection []byte, shardAssetCount uint32) (err error) {
+func (s *stream) addSelection(shard topology.ShardID, selection []byte, bounds shardBounds) (err error) {
 	if len(selection) == 0 {
 		return nil
 	}
@@ -79,7 +90,7 @@ func (s *stream) addSelection(shard topology.ShardID, selection []byte, shardAss
 			assets.PrefetchNames(&r.queue, len(group), func(index int) catalog.AssetID { return catalog.AssetID(group[index].Asset) })
 		}
 		for index := range group {
-			if err := s.addChunkEntry(shard, &group[index], shardAssetCount); err != nil {
+			if err := s.addChunkEntry(shard, &group[index], bounds); err != nil {
 				return err
 			}
 		}
@@ -88,17 +99,17 @@ func (s *stream) addSelection(shard topology.ShardID, selection []byte, shardAss
 }
 
 // addChunkEntry adds the shard's next selected entry to the batch, unless it precedes its player's start, and sends a full
-// batch. It fails if the node's catalog is older than the shard's, which has shardAssetCount assets, and lacks the entry's.
-func (s *stream) addChunkEntry(shard topology.ShardID, entry *ledger.Entry, shardAssetCount uint32) error {
+// batch. It fails if the node's catalog is older than the shard's, and lacks the entry's.
+func (s *stream) addChunkEntry(shard topology.ShardID, entry *ledger.Entry, bounds shardBounds) error {
 	start, hasStart := s.playerStarts[shard][entry.Account]
 	if hasStart && !start.includes(entry.Version, entry.Sequence) {
 		return nil
-	} else if hasStart && start.precedesRestore(entry.Version) { // The shard was restored after the player's backfill.
+	} else if hasStart && start.precedesRestore(entry.Version, bounds) { // The shard was restored after the player's backfill.
 		return newLostVersionError(s.world.Regions.FormatPlayer(topology.PlayerID{Region: shard.Region(), Account: entry.Account}), start.afterVersion)
 	}
 	encoder := &s.encoder
 	*encoder = protocol.LedgerEncoder{Shard: shard, Layout: s.reader.backend.GetWorld().Regions, Catalog: s.reader.backend.GetCatalog()}
-	if encoder.Catalog.CountAssets() < int(shardAssetCount) && entry.Asset != 0 && encoder.Catalog.GetAsset(catalog.AssetID(entry.Asset)) == nil {
+	if encoder.Catalog.CountAssets() < int(bounds.assetCount) && entry.Asset != 0 && encoder.Catalog.GetAsset(catalog.AssetID(entry.Asset)) == nil {
 		return newOlderCatalogError(shard, entry.Asset)
 	}
 	if hasStart {

@@ -79,3 +79,32 @@ func TestStreamThatIsCatchingUpNoticesTheLossOfItsVersion(t *testing.T) {
 		checkErrorCode(t, events.err, command.CodeCursorExpired, "after_versions")
 	})
 }
+
+func TestChangesWithoutEntriesAreNoRestore(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const player = "oceania:1"
+		w := newFinalizedWorld(t)
+		w.mintAsset(player, "gold", 1)
+		w.loseOceaniaWrites(func() {}) // A restore before the stream's version does not matter.
+		claim := func() uint64 {
+			return w.executeWrite(&sunreachv1.WriteRequest{Player: player, Operation: &sunreachv1.WriteRequest_ClaimDeliveries{ClaimDeliveries: &sunreachv1.ClaimDeliveries{}}}).Version
+		}
+		request := &sunreachv1.StreamEventsRequest{Players: []string{player}}
+		earlier := openStream(t, w.service.StreamEvents, request)
+		earlier.cancel()
+		request.AfterVersions = map[string]uint64{player: claim()}
+		for range minVersionSkip {
+			claim()
+		}
+		w.mintAsset(player, "gold", 2)
+		// Without a cursor the backfill reads the mint, and with the earlier one the catch-up does.
+		for _, request.Cursor = range []string{"", earlier.last.GetCursor()} {
+			events := openStream(t, w.service.StreamEvents, request)
+			if entries := events.receiveEntries(3 * time.Second); len(entries) != 1 || events.err != nil {
+				t.Errorf("cursor=%q: entry_count=%d and error=%v, expected 1 and none", request.GetCursor(), len(entries), events.err)
+			}
+			events.cancel()
+		}
+	})
+}

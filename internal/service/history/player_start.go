@@ -24,7 +24,7 @@ const (
 	backfillConcurrency = 32
 	// The first page is short, because most players are only a few entries behind.
 	firstBackfillPageSize, backfillPageSize = 8, 256
-	// minVersionSkip is more than a player has changes without an entry in a row, and less than a restore adds to its next version.
+	// minVersionSkip is less than a restore adds to its next version.
 	minVersionSkip     = 1 << 16
 	backfillRetryDelay = 250 * time.Millisecond
 )
@@ -40,10 +40,16 @@ func (p playerStart) includes(version, sequence uint64) bool {
 	return version > p.afterVersion && sequence >= p.firstSequence
 }
 
-// precedesRestore reports whether a restore lies between an unused start and nextVersion, the player's first known version after it.
-// afterVersion may then be that of a lost change.
-func (p playerStart) precedesRestore(nextVersion uint64) bool {
+// precedesSkip reports whether nextVersion, the player's first known version after an unused start, is as far from it as after a restore.
+// Changes without an entry can have the same effect.
+func (p playerStart) precedesSkip(nextVersion uint64) bool {
 	return p.firstSequence == 0 && p.afterVersion != 0 && nextVersion > p.afterVersion && nextVersion-p.afterVersion >= minVersionSkip
+}
+
+// precedesRestore is precedesSkip if bounds, which are at least as new as nextVersion, show a restore after the start.
+// afterVersion may then be that of a lost change.
+func (p playerStart) precedesRestore(nextVersion uint64, bounds shardBounds) bool {
+	return p.precedesSkip(nextVersion) && p.afterVersion <= bounds.maxLostVersion
 }
 
 func newLostVersionError(player string, afterVersion uint64) error {
@@ -161,10 +167,14 @@ func (b *backfill) run(ctx context.Context) error {
 // checkRestores follows the read of all pages. Only an entry proves that a restore has kept the start's version.
 // The start then moves past the skipped versions, which selects the same entries.
 func (b *backfill) checkRestores(ctx context.Context) error {
-	if !b.precedesRestore(b.nextVersion) {
+	if !b.precedesSkip(b.nextVersion) {
 		return nil
 	} else if !b.hasStartEntry {
-		return newLostVersionError(b.player, b.afterVersion)
+		response, err := b.readLedgerBounds(ctx)
+		if err == nil && b.precedesRestore(b.nextVersion, getShardBounds(response.GetShardLedger())) {
+			err = newLostVersionError(b.player, b.afterVersion)
+		}
+		return err
 	}
 	start := playerStart{afterVersion: b.nextVersion - 1}
 	b.stream.sendUpdate(ctx, update{isBackfill: true, apply: func() error {
@@ -203,9 +213,7 @@ func (b *backfill) checkPrunedEntries(ctx context.Context, page *sunreachv1.Ledg
 	if version := page.GetMaxPrunedVersion(); version != 0 && version <= b.afterVersion {
 		return nil
 	}
-	response, err := b.readShard(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ReadShardLedger{
-		ReadShardLedger: &sunreachv1.ReadShardLedgerRequest{FirstSequence: math.MaxUint64},
-	}})
+	response, err := b.readLedgerBounds(ctx)
 	if err != nil || b.firstSequence >= response.GetShardLedger().GetFirstRetained() {
 		return err
 	}
@@ -217,6 +225,13 @@ func (b *backfill) checkPrunedEntries(ctx context.Context, page *sunreachv1.Ledg
 		}
 	}
 	return protocol.NewErrorf(command.CodeCursorExpired, "after_versions[%q]=%d may precede entries that are no longer retained", b.player, b.afterVersion)
+}
+
+// readLedgerBounds returns a ShardLedger without entries.
+func (b *backfill) readLedgerBounds(ctx context.Context) (*sunreachv1.ReadResponse, error) {
+	return b.readShard(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ReadShardLedger{
+		ReadShardLedger: &sunreachv1.ReadShardLedgerRequest{FirstSequence: math.MaxUint64},
+	}})
 }
 
 func (b *backfill) readPage(ctx context.Context, token string) (*sunreachv1.LedgerEntryPage, error) {

@@ -303,7 +303,7 @@ func (s *stream) subscribeShard(shard topology.ShardID, hasCaughtUp bool) {
 func (s *stream) collectEntries() error {
 	for shard, subscribed := range s.subscriptions {
 		collected, isMissing := subscribed.collect()
-		if err := cmp.Or(s.addSelection(shard, collected.entries.GetData(), collected.assetCount), collected.err); err != nil {
+		if err := cmp.Or(s.addSelection(shard, collected.entries.GetData(), collected.bounds), collected.err); err != nil {
 			return err
 		}
 		s.positions[shard] = collected.nextSequence
@@ -347,9 +347,10 @@ func (s *stream) applyUpdate(next update) error {
 		position = s.positions[next.shard]
 	}
 	var addErr error
+	bounds := getShardBounds(next.ShardLedger)
 	err := next.visitEntries(next.shard, position, func(entry *ledger.Entry) {
 		if addErr == nil && entry.Sequence < next.endSequence {
-			addErr = s.addChunkEntry(next.shard, entry, next.GetAssetCount())
+			addErr = s.addChunkEntry(next.shard, entry, bounds)
 		}
 	})
 	if err := cmp.Or(addErr, err); err != nil {

@@ -35,8 +35,7 @@ type collection struct {
 	// entries has all of its entries before nextSequence that were not collected before.
 	entries      ledger.Selection
 	nextSequence uint64
-	// assetCount is the size of the shard's catalog as of the entries.
-	assetCount uint32
+	bounds       shardBounds
 	// hasCaughtUp says that nextSequence is at least the ledger's end in a read that started after the subscription.
 	hasCaughtUp bool
 	// isDetached says that the dispatcher no longer serves the subscription. If err is set, the stream ends with it.
@@ -48,7 +47,7 @@ func (s *subscription) isFull() bool { return len(s.entries.GetData()) >= maxPen
 
 // advance records that the subscription has got its entries of source.
 func (s *subscription) advance(source *chunk) {
-	s.nextSequence, s.assetCount = max(s.nextSequence, source.GetEndSequence()), source.GetAssetCount()
+	s.nextSequence, s.bounds = max(s.nextSequence, source.GetEndSequence()), getShardBounds(source.ShardLedger)
 	s.hasCaughtUp = s.hasCaughtUp || s.nextSequence == source.GetNextSequence()
 	switch sizeBytes := len(s.entries.GetData()); {
 	case s.hasCaughtUp && s.dispatcher.isCatchUp:
