@@ -71,3 +71,28 @@ func BenchmarkScanItem(b *testing.B) {
 		}
 	}
 }
+
+func TestVisitLastItemEntryAgreesWithScanItem(t *testing.T) {
+	t.Parallel()
+	ledger, store := New(), kv.NewMemory()
+	for round, entryCount := range []int{0, 1, 30, 1, 1, 200, 3, 3 * itemsPerFilter, 2, 70} {
+		appendItemEntries(ledger, entryCount, uint64(1+round/5*(round%4)))
+		ledger.SkipTo(ledger.nextSequence + uint64(round/7)<<40)
+		for range 2 {
+			view := ledger.GetView()
+			for serial := uint64(1); serial <= 5; serial++ {
+				var actual, expected uint64
+				scanErr := view.ScanItem(store, serial, 0, func(entry *Entry) bool { expected = entry.Sequence; return true })
+				err := view.VisitLastItemEntry(store, serial, func(entry *Entry) { actual = entry.Sequence })
+				if err != nil || scanErr != nil || actual != expected {
+					t.Fatalf("round=%d, serial=%d: sequence=%d, err=%v and scan_err=%v, expected %d", round, serial, actual, err, scanErr, expected)
+				}
+			}
+			store.Apply(writeCheckpoint(ledger))
+			var err error
+			if ledger, err = Load(store); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -168,22 +169,60 @@ func (v *View) ScanItem(reader kv.Reader, serial, firstSequence uint64, visit fu
 		decodeErr = VisitPage(page, func(entry *Entry) { isRunning = visit(entry) })
 		return isRunning && decodeErr == nil
 	}
-	firstInMemory := v.NextSequence
-	if len(v.items) > 0 {
-		firstInMemory = v.items[0].sequence
-	}
-	if firstSequence < firstInMemory {
+	if firstInMemory := v.getFirstItemInMemory(); firstSequence < firstInMemory {
 		err := reader.Scan(makeKey(itemPrefix, serial, firstSequence), makeKey(itemPrefix, serial, firstInMemory), visitPage)
 		if err != nil {
 			return err
 		}
 	}
 	for _, block := range v.itemFilters.listBlocks(v.items, serial) {
+		if !isRunning || decodeErr != nil || len(block) == 0 || block[len(block)-1].sequence < firstSequence {
+			continue
+		}
 		for index := range block {
-			if item := &block[index]; item.serial == serial && item.sequence >= firstSequence && isRunning && decodeErr == nil {
-				visitPage(nil, item.page)
+			if item := &block[index]; item.serial == serial && item.sequence >= firstSequence && !visitPage(nil, item.page) {
+				break
 			}
 		}
 	}
 	return decodeErr
+}
+
+// VisitLastItemEntry visits the last entry that ScanItem would, if there is one. Its cost is at most logarithmic in the ledger's length.
+func (v *View) VisitLastItemEntry(reader kv.Reader, serial uint64, visit func(*Entry)) error {
+	for _, block := range slices.Backward(v.itemFilters.listBlocks(v.items, serial)) {
+		for index := len(block) - 1; index >= 0; index-- {
+			if block[index].serial == serial {
+				return VisitPage(block[index].page, visit)
+			}
+		}
+	}
+	// The store scans only forwards, so this bisects [lower, upper), which has every entry after lastPage. Most items need only the first scan.
+	const maxScanLength = 32
+	var lastPage []byte
+	for lower, start, upper := uint64(0), uint64(0), v.getFirstItemInMemory(); lower < upper; start = lower + (upper-lower)/2 {
+		rowCount := 0
+		err := reader.Scan(makeKey(itemPrefix, serial, start), makeKey(itemPrefix, serial, upper), func(key, page []byte) bool {
+			lastPage, lower = append(lastPage[:0], page...), binary.BigEndian.Uint64(key[len(key)-8:])+1
+			rowCount++
+			return rowCount < maxScanLength
+		})
+		if err != nil {
+			return err
+		} else if rowCount < maxScanLength {
+			upper = start
+		}
+	}
+	if lastPage == nil {
+		return nil
+	}
+	return VisitPage(lastPage, visit)
+}
+
+// getFirstItemInMemory returns the sequence number from which the items' entries need no store read.
+func (v *View) getFirstItemInMemory() uint64 {
+	if len(v.items) > 0 {
+		return v.items[0].sequence
+	}
+	return v.NextSequence
 }

@@ -188,29 +188,28 @@ func (q *ledgerQuery) readPages(reader kv.Reader, sequence uint64, result *sunre
 }
 
 func (q *ledgerQuery) readItemEntries(reader kv.Reader, request *sunreachv1.ReadShardLedgerRequest, result *sunreachv1.ShardLedger) error {
-	// Only the last entry tells where an item went that is no longer here.
-	needsLastEntry, firstSequence := result.GetItemLocation() == nil, request.GetFirstSequence()
-	if needsLastEntry {
-		firstSequence = 0
-	}
-	var last ledger.Entry
 	var sizeBytes, lastSizeBytes int
-	err := q.view.ScanItem(reader, request.GetSerial(), firstSequence, func(entry *ledger.Entry) bool {
+	var lastSequence uint64
+	err := q.view.ScanItem(reader, request.GetSerial(), request.GetFirstSequence(), func(entry *ledger.Entry) bool {
 		// One entry beyond a full page shows that there is another page.
 		isFull := len(result.ItemEntries) >= int(request.GetMaxCount()) || sizeBytes-lastSizeBytes >= protocol.MaxPageSizeBytes
-		if !isFull && entry.Sequence >= request.GetFirstSequence() {
+		if !isFull {
 			built := q.buildEntry(entry)
 			result.ItemEntries, lastSizeBytes = append(result.ItemEntries, built), protocol.GetItemStateSize(built)
 			sizeBytes += lastSizeBytes
 		}
-		last = *entry
-		last.Reason, last.Service, last.Details, last.ExternalReference = nil, nil, nil, nil
-		return needsLastEntry || !isFull
+		lastSequence = entry.Sequence
+		return !isFull
 	})
-	if needsLastEntry && last.Sequence != 0 {
-		result.LastItemEntry = q.buildEntry(&last)
+	// Only the last entry tells where an item went that is no longer here. Most shards have never had the item.
+	if err != nil || result.GetItemLocation() != nil || lastSequence == 0 && request.GetFirstSequence() == 0 {
+		return err
 	}
-	return err
+	return q.view.VisitLastItemEntry(reader, request.GetSerial(), func(entry *ledger.Entry) {
+		last := *entry
+		last.Reason, last.Service, last.Details, last.ExternalReference = nil, nil, nil, nil
+		result.LastItemEntry = q.buildEntry(&last)
+	})
 }
 
 // buildItemLocation returns nil if the item is not on this shard.
