@@ -24,6 +24,10 @@ const (
 	maxStageSize = 64
 	// maxStageCost bounds the scheduler's charges of a stage of several searches, and so its time in a slot to about 2.5 ms.
 	maxStageCost = 256
+	// maxSlotTime is the time after which a stage whose charges were too low leaves its slot, and waits for another turn.
+	maxSlotTime = 10 * time.Millisecond
+	// A batch that has computed for maxSlotWait, and for 16 times its charges, has its other searches refused. Their retries get the corrected charge.
+	maxTimePerCostUnit = 160 * time.Microsecond
 	// maxPooledSearchCount bounds the waiting searches of a searchBatch that is reused.
 	maxPooledSearchCount = 256
 )
@@ -49,6 +53,10 @@ type searchBatch struct {
 	// ready are executed next. waiting are routed again when the index advances, and at checkAt.
 	ready, waiting []pendingSearch
 	checkAt        time.Time
+	// executedCount is the number of elements of ready that have been answered.
+	executedCount int
+	// remainingTime is how long the batch may still compute.
+	remainingTime time.Duration
 	// relayed has the calls for each better peer. Those of nil are not for the node's copy.
 	relayed map[*relayPeer][]*rpc.Call
 	relays  panics.WaitGroup
@@ -65,7 +73,7 @@ var searchBatches = sync.Pool{New: func() any { return &searchBatch{relayed: map
 
 func (s *Service) takeSearchBatch(receiver synchronous.BatchReceiver, policy peerPolicy) *searchBatch {
 	batch := searchBatches.Get().(*searchBatch)
-	batch.Service, batch.receiver, batch.policy = s, receiver, policy
+	batch.Service, batch.receiver, batch.policy, batch.remainingTime = s, receiver, policy, maxSlotWait
 	return batch
 }
 
@@ -145,35 +153,67 @@ func (b *searchBatch) runStage(ctx context.Context, calls []*rpc.Call, fillReady
 		fillReady()
 		return
 	}
+	for b.takeSlotOrRefuse(ctx, calls) {
+		b.executeStage(fillReady)
+		elapsed := time.Since(b.view.now)
+		b.fallBack(ctx, b.failed)
+		b.failed, b.remainingTime = b.failed[:0], b.remainingTime-elapsed
+		for _, call := range b.answered {
+			b.remainingTime += time.Duration(call.Charge.Amount) * maxTimePerCostUnit
+		}
+		if len(b.answered) > 0 {
+			b.queryCount.Add(uint64(len(b.answered)))
+			b.receiver.CompleteBatch(b.answered, elapsed)
+		}
+		if b.executedCount == len(b.ready) {
+			break
+		}
+		calls, fillReady = b.appendUnexecutedCalls(nil), func() {}
+	}
+	b.ready, b.executedCount = b.ready[:0], 0
+}
+
+func (b *searchBatch) appendUnexecutedCalls(calls []*rpc.Call) []*rpc.Call {
+	for index := b.executedCount; index < len(b.ready); index++ {
+		calls = append(calls, b.ready[index].call)
+	}
+	return calls
+}
+
+// takeSlotOrRefuse completes calls unless it returns true.
+func (b *searchBatch) takeSlotOrRefuse(ctx context.Context, calls []*rpc.Call) bool {
 	timeout := maxSlotWait
 	if b.isRelayed() {
 		timeout = maxRelayedSlotWait
 	}
-	if !b.searchSlots.takeSlot(ctx, timeout) {
-		if ctx.Err() == nil { // Nobody awaits a cancelled hedge.
-			b.shedCount.Add(uint64(len(calls)))
-		}
-		b.refuseSearches(calls, errSearchesOverloaded)
-		return
+	if b.remainingTime > 0 && b.searchSlots.takeSlot(ctx, timeout) {
+		return true
 	}
-	answeredCount := b.executeStage(fillReady)
-	for index := answeredCount; index < len(b.ready); index++ {
-		b.failed = append(b.failed, b.ready[index].call)
+	if ctx.Err() == nil { // Nobody awaits a cancelled hedge.
+		b.shedCount.Add(uint64(len(calls)))
 	}
-	b.fallBack(ctx, b.failed)
-	if b.ready, b.failed = b.ready[:0], b.failed[:0]; answeredCount > 0 {
-		b.queryCount.Add(uint64(answeredCount))
-		b.receiver.CompleteBatch(b.answered, time.Since(b.view.now))
-	}
+	b.refuseSearches(calls, errSearchesOverloaded)
+	return false
 }
 
-// executeStage releases the caller's slot, also in a panic.
-func (b *searchBatch) executeStage(fillReady func()) (answeredCount int) {
+// executeStage executes elements of ready for up to maxSlotTime. It releases the caller's slot, also in a panic.
+func (b *searchBatch) executeStage(fillReady func()) {
 	defer func() { b.searchSlots.releaseSlot(b.view.now) }()
 	b.view = b.takeCopyView(b.view.indexCopy)
 	fillReady()
 	b.answered = b.answered[:0]
-	return b.executeReadySearches(b.takeResponse)
+	for b.executedCount < len(b.ready) {
+		// The cost of a search with property filters cannot be estimated, so the time is checked after each.
+		end := b.executedCount + 1
+		for end < len(b.ready) && len(b.ready[end-1].Filters) == 0 {
+			end++
+		}
+		if b.executedCount += b.executeReadySearches(b.ready[b.executedCount:end], b.takeResponse); b.executedCount < end {
+			b.failed, b.ready = b.appendUnexecutedCalls(b.failed), b.ready[:b.executedCount]
+		} else if end < len(b.ready) && time.Since(b.view.now) >= maxSlotTime {
+			return
+		}
+	}
 }
 
 // isRelayed reports whether the searches come from another node.
@@ -254,9 +294,8 @@ func (b *searchBatch) findEarliestTokens() *[topology.MaxRegionCount]hlc.Timesta
 	return &earliest
 }
 
-// takeResponse stores the encoder's page in the call of the element of ready at index.
-func (b *searchBatch) takeResponse(index int) {
-	call := b.ready[index].call
+// takeResponse stores the encoder's page in call.
+func (b *searchBatch) takeResponse(call *rpc.Call) {
 	if b.answered = append(b.answered, call); call.EncodedResponse != nil {
 		call.EncodedResponse = b.encoder.appendResponse(call.EncodedResponse)
 	} else {
@@ -265,10 +304,10 @@ func (b *searchBatch) takeResponse(index int) {
 }
 
 // executeReadySearches calls takePage while the encoder has the page of an element of ready. It is search.Index.Search for those.
-func (b *searchBatch) executeReadySearches(takePage func(index int)) (answeredCount int) {
+func (b *searchBatch) executeReadySearches(ready []pendingSearch, takePage func(*rpc.Call)) (answeredCount int) {
 	b.queries = b.queries[:0]
-	for index := range b.ready {
-		query := &b.ready[index]
+	for index := range ready {
+		query := &ready[index]
 		if missing := b.view.listMissingRegions(new(query.getRequirement())); missing != 0 {
 			query.ExcludedShards = b.view.listLaggingShards(missing, &query.Token)
 		}
@@ -277,14 +316,14 @@ func (b *searchBatch) executeReadySearches(takePage func(index int)) (answeredCo
 	assets, fields := b.backend.GetCatalog(), &b.encoder.fields
 	fields.Watermarks = b.view.watermarks[:len(b.view.layout)]
 	return b.view.index.Search(b.queries, func(index int, page search.Page) {
-		query := &b.ready[index]
+		query := &ready[index]
 		seen := query.getRequirement()
 		fields.MissingRegions = b.addRegionNames(nil, b.view.listMissingRegions(&seen)|(page.UnknownAssetRegions|page.NewerCatalogRegions)&query.Regions)
 		fields.StaleRegions = b.addRegionNames(nil, b.view.staleRegions&query.Regions)
 		b.view.observeChanges(&seen)
 		b.encoder.setTokens(query.AppendPageToken(b.encoder.pageToken[:0], page.Next), &seen.token)
 		b.encoder.setResults(page.Results, &b.view, assets)
-		takePage(index)
+		takePage(query.call)
 	})
 }
 
@@ -305,7 +344,7 @@ func (s *Service) readListings(ctx context.Context, request *sunreachv1.SearchLi
 	}
 	defer s.searchSlots.releaseSlot(time.Now())
 	b.view, b.ready = s.takeIndexView(), append(b.ready, pendingSearch{Search: *query})
-	if b.executeReadySearches(func(int) { response = b.encoder.buildResponse() }) == 0 {
+	if b.executeReadySearches(b.ready, func(*rpc.Call) { response = b.encoder.buildResponse() }) == 0 {
 		response = buildFailure(errNoLongerIndexNode)
 	}
 	b.ready = b.ready[:0]

@@ -116,8 +116,11 @@ func chargeTime(call *rpc.Call, elapsed time.Duration) {
 	call.Charge.Used = max(1+uint32(min(elapsed, time.Minute)/costUnitDuration), call.Charge.Estimate/2)
 }
 
-// chargeBatchTime divides elapsed equally between calls.
+// chargeBatchTime divides elapsed equally between calls. Refused ones have none, and must not lower their flow's correction.
 func chargeBatchTime(calls []*rpc.Call, elapsed time.Duration) {
+	if elapsed == 0 {
+		return
+	}
 	for _, call := range calls {
 		chargeTime(call, elapsed/time.Duration(len(calls)))
 	}

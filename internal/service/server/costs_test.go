@@ -102,3 +102,11 @@ func TestPagesOfATranslatedCatalogFitInAMessage(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedSearchesAreNoSampleOfTheirCost(t *testing.T) {
+	t.Parallel()
+	refused := &rpc.Call{Charge: rpc.Charge{Estimate: 8}}
+	if chargeBatchTime([]*rpc.Call{refused}, 0); refused.Charge.Used != 0 {
+		t.Errorf("used=%d, expected 0, which corrects no estimate", refused.Charge.Used)
+	}
+}
