@@ -16,6 +16,8 @@ const (
 	catchUpDelay  = time.Second
 
 	minTimersPerEntry, maxTimersPerEntry = 4, 256
+	// The expiry of a trade or a mail counts as one more timer for each ledgerEntriesPerTimer entries that it appends.
+	ledgerEntriesPerTimer = 4
 )
 
 // getTimerBudget returns how many timers of a class the entry after previousTime may fire. The first of them has deadline.
@@ -42,10 +44,15 @@ func (s *State) fireTimers(previousTime hlc.Timestamp) {
 		if remainingCounts[class] == 0 {
 			remainingCounts[class] = s.getTimerBudget(previousTime, timer.Deadline)
 		}
-		if remainingCounts[class]--; remainingCounts[class] == 0 {
-			spentClasses |= budgetClasses
-		}
+		_, firstSequence := s.holdings.Ledger.GetRange()
 		s.handlers.timers[timer.Kind](timer.ID)
 		s.deliverLocalMessages()
+		if (timer.Kind == apply.TimerTrade || timer.Kind == apply.TimerMail) && !s.context.Superseded.SharesTimerBudget {
+			_, nextSequence := s.holdings.Ledger.GetRange()
+			remainingCounts[class] -= int((nextSequence - firstSequence) / ledgerEntriesPerTimer)
+		}
+		if remainingCounts[class]--; remainingCounts[class] <= 0 {
+			spentClasses |= budgetClasses
+		}
 	}
 }

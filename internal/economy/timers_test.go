@@ -1,9 +1,12 @@
 package economy_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
@@ -31,4 +34,32 @@ func TestMassExpiryIsPacedByLogTime(t *testing.T) {
 		c.runCycle()
 	}
 	economytest.RequireEqual(t, "open listing count", c.states[0].GetCounts().Listings, 0)
+}
+
+func TestLargeTradesExpireInSeparateEntries(t *testing.T) {
+	t.Parallel()
+	const tradeCount, itemCount = 4, 64
+	for version, expectedCounts := range map[format.Version][]int{format.Version4: {0}, format.Latest: {3, 2, 1, 0}} {
+		w := economytest.NewCheckedWorldAt(t, version)
+		w.BroadcastWrite("update_catalog {catalog_toml: %q}", strings.Replace(economytest.CatalogTOML, "capacity_slots = 4", "capacity_slots = 1000", 1))
+		shard := w.Shards[0]
+		opener, counterparty := w.AddPlayer(shard.ID, 1), w.AddPlayer(shard.ID, 1)
+		firstSerial := w.MintAsset(opener, "sword", tradeCount*itemCount)
+		for trade := range uint64(tradeCount) {
+			var amounts strings.Builder
+			for item := range uint64(itemCount) {
+				fmt.Fprintf(&amounts, "amounts {asset: 'sword' quantity: 1 serial: %d} ", firstSerial+trade*itemCount+item)
+			}
+			w.QueueWrite(opener, w.NewKey(), "open_trade {counterparty: %q duration_ms: 10000 %s}", counterparty, amounts.String())
+		}
+		w.CommitEntry(shard)
+		w.Now = w.Now.Add(10*time.Second - time.Millisecond)
+		w.CommitEntry(shard)
+		economytest.RequireEqual(t, "open trade count before the deadline", shard.Leader.State.GetCounts().Trades, tradeCount)
+		for _, expectedCount := range expectedCounts {
+			w.Now = w.Now.Add(time.Millisecond)
+			w.CommitEntry(shard)
+			economytest.RequireEqual(t, "open trade count", shard.Leader.State.GetCounts().Trades, expectedCount)
+		}
+	}
 }
