@@ -15,6 +15,6 @@ By reading, a refused search also counted as a sample of half its estimate, whic
 
 Yielding inside a search was not tried: it holds the index's read lock, so it would block the feeds while it waits.
 
-**Tests.** `TestSlowSearchesLeaveTheirSlotAndAreRefusedIfUndercharged`, `TestRefusedSearchesAreNoSampleOfTheirCost`. In the script none of 693 searches is refused, with a median of 1 ms and a p99 of 119.
+**Tests.** `TestSlowSearchesLeaveTheirSlotAndAreRefusedIfUndercharged`, `TestRefusedSearchesAreNoSampleOfTheirCost`. In the script none of 693 searches is refused, with a median of 1 ms and a p99 of 119 (165 with 32 connections).
 
-**Cost.** Searches with property filters no longer overlap their cache misses with each other, and each takes the read lock. One search still keeps its slot until it ends, so others can wait for about that long.
+**Cost.** Searches with property filters no longer overlap their cache misses with each other, and each takes the read lock. With the queries of `BenchmarkAffixSearch` that is within the noise of a busy machine: 67 to 83 µs alone and 67 to 76 in groups of four with one or two ranges, and 254 to 270 against 251 to 302 with three. One search still keeps its slot until it ends, so others can wait for about that long.
