@@ -737,3 +737,8 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [A full retry queue failed the calls of a steady TypeScript or C# job](full-retry-queue-fails-a-job.md)
 - [clients17-3: a read with a long URL was retried until its timeout](clients17-3-long-url-is-retried.md)
 - [clients17-4: a write was executed for another player after its request object was reused](clients17-4-reused-request-pays-another-player.md)
+- [limits17-1: trail reads after many operator grants exhausted the nodes' memory](limits17-1-trail-reads-copy-actions.md)
+- [limits17-2: one subject's narrow property searches got others' searches refused](limits17-2-costly-filters-block-searches.md)
+- [limits17-3: each page of an item's history scanned all its entries on a shard that it had left](limits17-3-item-history-rescans.md)
+- [limits17-4: a stream reported a restore that never happened](limits17-4-empty-claims-expire-stream.md)
+- [limits17-5: large trades that expired together stalled writes](limits17-5-large-trade-expiry.md)
