@@ -32,8 +32,10 @@ type GetNodeStatusRequest struct {
 	IncludeSupplyCounts bool `protobuf:"varint,3,opt,name=include_supply_counts,json=includeSupplyCounts,proto3" json:"include_supply_counts,omitempty"`
 	// The shards for which to return channel_positions.
 	ChannelShards []uint32 `protobuf:"varint,320,rep,packed,name=channel_shards,json=channelShards,proto3" json:"channel_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Add revocations. It needs an operator's token.
+	IncludeRevocations bool `protobuf:"varint,321,opt,name=include_revocations,json=includeRevocations,proto3" json:"include_revocations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusRequest) Reset() {
@@ -92,6 +94,13 @@ func (x *GetNodeStatusRequest) GetChannelShards() []uint32 {
 		return x.ChannelShards
 	}
 	return nil
+}
+
+func (x *GetNodeStatusRequest) GetIncludeRevocations() bool {
+	if x != nil {
+		return x.IncludeRevocations
+	}
+	return false
 }
 
 // NodeStatus describes one node. Counts are totals since the process started.
@@ -208,6 +217,10 @@ type NodeStatus struct {
 	ArchiveSettingsError string `protobuf:"bytes,321,opt,name=archive_settings_error,json=archiveSettingsError,proto3" json:"archive_settings_error,omitempty"`
 	// The revoked tokens and subjects that the node knows.
 	RevocationCount uint64 `protobuf:"varint,322,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	// A hash of those, which is equal for equal sets. It is zero without any, and in a binary of cluster version 4.
+	RevocationDigest uint64 `protobuf:"varint,325,opt,name=revocation_digest,json=revocationDigest,proto3" json:"revocation_digest,omitempty"`
+	// The content of the node's revoked-tokens.toml, with include_revocations.
+	Revocations string `protobuf:"bytes,326,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	// Absent unless the node uses standbys, or still has entries as one.
 	Standby          *StandbyStatus      `protobuf:"bytes,323,opt,name=standby,proto3" json:"standby,omitempty"`
 	ChannelPositions []*ChannelPositions `protobuf:"bytes,324,rep,name=channel_positions,json=channelPositions,proto3" json:"channel_positions,omitempty"`
@@ -714,6 +727,20 @@ func (x *NodeStatus) GetRevocationCount() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetRevocationDigest() uint64 {
+	if x != nil {
+		return x.RevocationDigest
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRevocations() string {
+	if x != nil {
+		return x.Revocations
+	}
+	return ""
+}
+
 func (x *NodeStatus) GetStandby() *StandbyStatus {
 	if x != nil {
 		return x.Standby
@@ -1198,13 +1225,15 @@ type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Such as "leader", "follower", "quarantined" or "joining".
-	State           string   `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	LeaderNodeId    uint32   `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
-	Term            uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	CommitIndex     uint64   `protobuf:"varint,5,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	AppliedIndex    uint64   `protobuf:"varint,6,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	CheckpointIndex uint64   `protobuf:"varint,7,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
-	VoterNodeIds    []uint32 `protobuf:"varint,8,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
+	State           string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	LeaderNodeId    uint32 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	Term            uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	CommitIndex     uint64 `protobuf:"varint,5,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	AppliedIndex    uint64 `protobuf:"varint,6,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	CheckpointIndex uint64 `protobuf:"varint,7,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
+	// The end of the replica's log. It is zero in a binary of cluster version 4.
+	LastIndex    uint64   `protobuf:"varint,443,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	VoterNodeIds []uint32 `protobuf:"varint,8,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
 	// Why safety blocks this replica, if it does.
 	BlockedReason      string          `protobuf:"bytes,9,opt,name=blocked_reason,json=blockedReason,proto3" json:"blocked_reason,omitempty"`
 	QueuedCommandCount uint64          `protobuf:"varint,10,opt,name=queued_command_count,json=queuedCommandCount,proto3" json:"queued_command_count,omitempty"`
@@ -1328,6 +1357,13 @@ func (x *ReplicaStatus) GetAppliedIndex() uint64 {
 func (x *ReplicaStatus) GetCheckpointIndex() uint64 {
 	if x != nil {
 		return x.CheckpointIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
 	}
 	return 0
 }
@@ -2795,13 +2831,14 @@ var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"\xc3\x01\n" +
+	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"\xf5\x01\n" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
 	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\x122\n" +
 	"\x15include_supply_counts\x18\x03 \x01(\bR\x13includeSupplyCounts\x12&\n" +
-	"\x0echannel_shards\x18\xc0\x02 \x03(\rR\rchannelShards\"\xc2\x18\n" +
+	"\x0echannel_shards\x18\xc0\x02 \x03(\rR\rchannelShards\x120\n" +
+	"\x13include_revocations\x18\xc1\x02 \x01(\bR\x12includeRevocations\"\x93\x19\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -2875,7 +2912,9 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x10catalog_revision\x18\xad\x01 \x01(\x04R\x0fcatalogRevision\x125\n" +
 	"\aarchive\x18\xc0\x02 \x01(\v2\x1a.sunreach.v1.ArchiveStatusR\aarchive\x125\n" +
 	"\x16archive_settings_error\x18\xc1\x02 \x01(\tR\x14archiveSettingsError\x12*\n" +
-	"\x10revocation_count\x18\xc2\x02 \x01(\x04R\x0frevocationCount\x125\n" +
+	"\x10revocation_count\x18\xc2\x02 \x01(\x04R\x0frevocationCount\x12,\n" +
+	"\x11revocation_digest\x18\xc5\x02 \x01(\x04R\x10revocationDigest\x12!\n" +
+	"\vrevocations\x18\xc6\x02 \x01(\tR\vrevocations\x125\n" +
 	"\astandby\x18\xc3\x02 \x01(\v2\x1a.sunreach.v1.StandbyStatusR\astandby\x12K\n" +
 	"\x11channel_positions\x18\xc4\x02 \x03(\v2\x1d.sunreach.v1.ChannelPositionsR\x10channelPositions\x12K\n" +
 	"\x15received_frame_counts\x18\xac\x02 \x03(\v2\x16.sunreach.v1.CodeCountR\x13receivedFrameCounts\x12M\n" +
@@ -2919,7 +2958,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13has_discarded_shard\x18\x04 \x01(\bR\x11hasDiscardedShard\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa2\v\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc2\v\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12$\n" +
@@ -2927,7 +2966,9 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\x05 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12)\n" +
-	"\x10checkpoint_index\x18\a \x01(\x04R\x0fcheckpointIndex\x12$\n" +
+	"\x10checkpoint_index\x18\a \x01(\x04R\x0fcheckpointIndex\x12\x1e\n" +
+	"\n" +
+	"last_index\x18\xbb\x03 \x01(\x04R\tlastIndex\x12$\n" +
 	"\x0evoter_node_ids\x18\b \x03(\rR\fvoterNodeIds\x12%\n" +
 	"\x0eblocked_reason\x18\t \x01(\tR\rblockedReason\x120\n" +
 	"\x14queued_command_count\x18\n" +

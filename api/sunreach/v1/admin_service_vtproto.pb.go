@@ -51,6 +51,18 @@ func (m *GetNodeStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludeRevocations {
+		i--
+		if m.IncludeRevocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.ChannelShards) > 0 {
 		var pksize2 int
 		for _, num := range m.ChannelShards {
@@ -210,6 +222,22 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0xa9
+	}
+	if len(m.Revocations) > 0 {
+		i -= len(m.Revocations)
+		copy(dAtA[i:], m.Revocations)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Revocations)))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xb2
+	}
+	if m.RevocationDigest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationDigest))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.ChannelPositions) > 0 {
 		for iNdEx := len(m.ChannelPositions) - 1; iNdEx >= 0; iNdEx-- {
@@ -1254,6 +1282,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.LastIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.LastDropId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastDropId))
@@ -2673,6 +2708,9 @@ func (m *GetNodeStatusRequest) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.IncludeRevocations {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2926,6 +2964,13 @@ func (m *NodeStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RevocationDigest != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationDigest))
+	}
+	l = len(m.Revocations)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WithheldCpuShare != 0 {
 		n += 10
@@ -3239,6 +3284,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.LastDropId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastDropId))
+	}
+	if m.LastIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
 	}
 	if m.HasVoterInOtherCell {
 		n += 3
@@ -3826,6 +3874,26 @@ func (m *GetNodeStatusRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChannelShards", wireType)
 			}
+		case 321:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeRevocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludeRevocations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5470,6 +5538,57 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			if err := m.ChannelPositions[len(m.ChannelPositions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 325:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationDigest", wireType)
+			}
+			m.RevocationDigest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationDigest |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 326:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revocations", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Revocations = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 341:
 			if wireType != 1 {
@@ -7580,6 +7699,25 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastDropId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 443:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastIndex", wireType)
+			}
+			m.LastIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10196,6 +10334,26 @@ func (m *GetNodeStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChannelShards", wireType)
 			}
+		case 321:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeRevocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludeRevocations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11872,6 +12030,61 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.ChannelPositions[len(m.ChannelPositions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 325:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationDigest", wireType)
+			}
+			m.RevocationDigest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationDigest |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 326:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revocations", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Revocations = stringValue
 			iNdEx = postIndex
 		case 341:
 			if wireType != 1 {
@@ -14027,6 +14240,25 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastDropId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 443:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastIndex", wireType)
+			}
+			m.LastIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

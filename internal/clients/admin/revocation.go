@@ -2,7 +2,10 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -68,4 +71,23 @@ func (s *WorldStatus) CheckTokenKeys() error {
 		return nil
 	}
 	return fmt.Errorf("%d nodes accept a token key with which any node can sign an operator's token; run `sunreach token rotate`, issue new tokens, and run `sunreach token retire`", nodeCount)
+}
+
+// FetchRevocations returns the encoding of each set of revocations in reports whose digest is not knownDigest. The error names those that no node has sent.
+func (c *Client) FetchRevocations(ctx context.Context, reports []NodeReport, knownDigest uint64) (encodings []string, err error) {
+	isFetched, failures := map[uint64]bool{0: true, knownDigest: true}, map[uint64]error{}
+	for _, report := range reports {
+		digest := report.Status.GetRevocationDigest()
+		if isFetched[digest] {
+			continue
+		}
+		answer := c.collectReports(ctx, []topology.Node{report.Node}, &sunreachv1.GetNodeStatusRequest{OmitTotals: true, IncludeRevocations: true})[0]
+		if answer.Status == nil {
+			failures[digest] = fmt.Errorf("node %s has not sent its revocations: %s", report.Name, answer.Error)
+			continue
+		}
+		encodings, isFetched[digest] = append(encodings, answer.Status.GetRevocations()), true
+		delete(failures, digest)
+	}
+	return encodings, errors.Join(slices.Collect(maps.Values(failures))...)
 }

@@ -123,6 +123,7 @@ func (e *Engine) receivePing(from *peer.Peer, decoder *wire.Decoder) {
 		return
 	}
 	e.receivedWorldRank = worldRank
+	e.revocations.awaitsPing = e.revocations.awaitsPing && from.Cell != e.node.Cell
 	if e.router.IsIneligibleGateway(from) {
 		ping.SentAt = 0
 	}

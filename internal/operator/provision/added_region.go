@@ -121,6 +121,9 @@ func (e *Editor) bootstrapRegion(ctx context.Context, genesis *topology.World) e
 		}
 		config, err := node.LoadConfig(e.directory.GetConfigPath(member.Name))
 		if err == nil {
+			err = e.directory.copyRevocations(member)
+		}
+		if err == nil {
 			err = node.Bootstrap(config, genesis, initialCatalog)
 		}
 		if err == nil || errors.Is(err, replication.ErrAlreadyBootstrapped) {

@@ -117,8 +117,9 @@ func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 		return err
 	}
 	e.world = running
-	e.updateOutdatedNodes(ctx)
-	return nil
+	reports := e.client.GetStatus(ctx, e.world).Nodes
+	e.updateOutdatedNodes(ctx, reports)
+	return e.CollectRevocations(ctx, reports)
 }
 
 // resolveRecordedWorld handles a version that the directory has and running lacks. If
@@ -132,6 +133,9 @@ func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.Wor
 		return err
 	}
 	reports := e.client.GetBriefStatus(ctx, running).Nodes
+	if err := e.CollectRevocations(ctx, reports); err != nil {
+		return err
+	}
 	hasVersion := func(report admin.NodeReport) bool { return report.Status.GetTopologyVersion() >= e.world.Version }
 	if len(removed) == 0 || isPublished || slices.ContainsFunc(reports, hasVersion) || e.replacesLostCells(running, reports) {
 		return e.publishWorld(ctx, running)
@@ -207,9 +211,9 @@ func (e *Editor) checkUnpublished(running *topology.World, removedID topology.No
 
 // updateOutdatedNodes reaches the nodes that gossip cannot: a node accepts only
 // the peers of its own topology, and may know none that has the current one.
-func (e *Editor) updateOutdatedNodes(ctx context.Context) {
+func (e *Editor) updateOutdatedNodes(ctx context.Context, reports []admin.NodeReport) {
 	var outdated []topology.Node
-	for _, node := range e.client.GetStatus(ctx, e.world).Nodes {
+	for _, node := range reports {
 		if node.Status != nil && node.Status.TopologyVersion < e.world.Version {
 			outdated = append(outdated, node.Node)
 		}

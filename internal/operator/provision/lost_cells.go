@@ -2,6 +2,7 @@ package provision
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -42,7 +43,7 @@ func (e *Editor) BootstrapNodes(nodes []topology.Node, source replication.ShardS
 		group.Go(func() error {
 			config, err := node.LoadConfig(e.directory.GetConfigPath(member.Name))
 			if err == nil {
-				err = node.BootstrapFrom(config, e.world, source)
+				err = errors.Join(e.directory.copyRevocations(member), node.BootstrapFrom(config, e.world, source))
 			}
 			if err != nil {
 				return fmt.Errorf("node %s: %w", member.Name, err)

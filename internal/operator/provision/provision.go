@@ -4,7 +4,7 @@
 //	world.toml            the topology as of the last command run on this directory
 //	published-version     the latest version of the topology that a node is known to have accepted
 //	client.toml           the operator's client profile
-//	authority/            the certificate authority, the token keys and the archive's settings
+//	authority/            the certificate authority, the token keys, the revocations and the archive's settings
 //	nodes/NAME/node.toml  with the node's topology, credentials and data directory
 package provision
 
@@ -200,7 +200,7 @@ func (d Directory) writeNodeIdentity(member topology.Node, options Options) (nod
 	if err != nil {
 		return node.Config{}, err
 	}
-	return config, errors.Join(d.writeCredentials(member, config), d.copyArchiveSettings(config))
+	return config, errors.Join(d.writeCredentials(member, config), d.copyArchiveSettings(config), d.copyRevocations(member))
 }
 
 // CompleteNodes adds recorded, the directory's topology, to each node's directory that lacks a topology file, as

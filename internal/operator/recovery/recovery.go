@@ -89,6 +89,10 @@ func RestoreCells(ctx context.Context, editor *provision.Editor, cellNames []str
 	if err := r.forEachShard(ctx, r.storeShard); err != nil {
 		return result, err
 	}
+	// The replay may have taken minutes.
+	if err := editor.CollectRevocations(ctx, r.reports); err != nil {
+		return result, err
+	}
 	reportProgress("writing the new nodes' directories")
 	result.Cuts = r.cuts
 	return result, editor.BootstrapNodes(result.Nodes, func(shard topology.ShardID, write func(*kv.Batch) error) (uint64, error) {

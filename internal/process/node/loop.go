@@ -70,6 +70,9 @@ func (i *inputs) reset() {
 // costs more than tens of requests, so inputs that only the next commit round
 // can use do not cause one while the Engine is batching.
 type eventLoop struct {
+	// hasCellRevocations is set once the node has the revocations that its cell had at its start. Its own file may be old or missing.
+	hasCellRevocations atomic.Bool
+
 	time   *publishedTime
 	engine *shard.Engine
 	wake   chan struct{}
@@ -131,6 +134,9 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		l.hasStallBacklog.Store(l.engine.Host().StallDetector().HasStallBacklog())
 		l.recordQueueDelay(&current, l.engine.GetTurnDelay(), now)
 		l.time.update(l.engine.Time(), monotonic, now)
+		if !l.hasCellRevocations.Load() && l.time.isBounded.Load() && !l.engine.IsExchangingRevocations() {
+			l.hasCellRevocations.Store(true)
+		}
 		for _, frame := range current.frames {
 			l.engine.Receive(frame.from, frame.class, frame.data)
 		}

@@ -202,7 +202,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	})
 	defer n.transport.Close()
 	defer n.loop.stop()
-	credentials.verifier.GetTime, credentials.verifier.IsTimeConfirmed = n.GetCellTime, n.IsCellTimeConfirmed
+	credentials.verifier.GetTime, credentials.verifier.IsTimeConfirmed = n.GetCellTime, n.canVerifyTokens
 	credentials.verifier.GetLatestTime = n.loop.time.getLatestTime
 	apiServer := server.New(server.Config{
 		Node: config.NodeID, Backend: n, Logger: logger, Verifier: credentials.verifier, TLS: credentials.apiTLS,

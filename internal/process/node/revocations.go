@@ -33,6 +33,7 @@ type revocationKeeper struct {
 func (n *Node) loadRevocations(verifier *auth.Verifier) (err error) {
 	k := &n.revocations
 	k.path, k.verifier, k.loop, k.logger = filepath.Join(filepath.Dir(n.config.WorldFile), RevocationsFileName), verifier, n.loop, n.logger
+	n.loop.engine.BeginRevocationExchange()
 	k.received = make(chan []byte, maxQueuedRevocationSets)
 	if k.saved, err = auth.LoadRevocations(k.path); err == nil {
 		k.install(k.saved)
@@ -96,4 +97,9 @@ func (k *revocationKeeper) merge(added []auth.Revocation, maxCount int) error {
 // RevokeTokens enforces and saves revocation, which then spreads to all nodes.
 func (n *Node) RevokeTokens(revocation auth.Revocation) error {
 	return n.revocations.merge([]auth.Revocation{revocation}, auth.MaxRevocationCount)
+}
+
+// canVerifyTokens is auth.Verifier.IsTimeConfirmed, so a starting node refuses tokens as unavailable until it has its cell's revocations.
+func (n *Node) canVerifyTokens() bool {
+	return n.loop.hasCellRevocations.Load() && n.IsCellTimeConfirmed()
 }

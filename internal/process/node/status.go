@@ -115,7 +115,11 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 		status.TopologySaveError = err.Error()
 	}
 	n.addArchiveStatus(status)
-	status.RevocationCount = uint64(n.revocations.verifier.GetRevocations().Len())
+	revocations := n.revocations.verifier.GetRevocations()
+	status.RevocationCount, status.RevocationDigest = uint64(revocations.Len()), revocations.GetDigest()
+	if request.GetIncludeRevocations() {
+		status.Revocations = string(revocations.Encode())
+	}
 	if err := addProcessUsage(status); err != nil {
 		return status, err
 	}

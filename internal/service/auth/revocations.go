@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/pelletier/go-toml/v2"
 
@@ -88,6 +89,7 @@ type Revocations struct {
 	byKey map[revocationKey]Revocation
 	// encoded is the content of the file, which is equal for equal sets.
 	encoded []byte
+	digest  uint64
 }
 
 type revocationsFile struct {
@@ -130,6 +132,12 @@ func (r *Revocations) Save(path string) error { return durable.WriteFile(path, r
 // Encode returns nothing for an empty set.
 func (r *Revocations) Encode() []byte { return r.encoded }
 
+// GetDigest returns a hash of Encode, or zero for an empty set.
+func (r *Revocations) GetDigest() uint64 { return r.digest }
+
+// List returns the elements in no order.
+func (r *Revocations) List() []Revocation { return slices.Collect(maps.Values(r.byKey)) }
+
 // Len returns the number of revocations.
 func (r *Revocations) Len() int { return len(r.byKey) }
 
@@ -153,6 +161,7 @@ func (r *Revocations) Merge(added []Revocation) *Revocations {
 			return cmp.Or(strings.Compare(left.TokenID, right.TokenID), strings.Compare(left.Subject, right.Subject))
 		})
 		merged.encoded, _ = toml.Marshal(revocationsFile{revocationsFormatVersion, sorted}) // Strings and times always have an encoding.
+		merged.digest = xxhash.Sum64(merged.encoded)
 	}
 	if bytes.Equal(merged.encoded, r.encoded) {
 		return r

@@ -64,6 +64,9 @@ func (a *adminService) captureShard(ctx context.Context, id topology.ShardID, cu
 }
 
 func (a *adminService) GetNodeStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
+	if caller := auth.FromContext(ctx); request.GetIncludeRevocations() && caller.Role != auth.RoleOperator {
+		return nil, protocol.NewErrorf(command.CodePermissionDenied, "include_revocations=true needs role=%s, got %s", auth.RoleOperator, caller.Role)
+	}
 	if !request.GetOmitTotals() {
 		reservation, err := a.accounts.Find(ctx).Reserve(ctx, limits.Cost{Resource: limits.StatusScans, Amount: 1})
 		if err != nil {

@@ -52,3 +52,13 @@ func TestNodeWithAWideTimeIntervalIssuesNoTokenAndAcceptsARevocation(t *testing.
 		}
 	}
 }
+
+func TestOnlyAnOperatorReadsTheRevocations(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1})
+	service := sunreachv1.NewAdminServiceClient(dial(t, world))
+	for token, expected := range map[string]codes.Code{world.Token: codes.OK, issueTokens(t, world)["R"]: codes.PermissionDenied} {
+		if _, err := service.GetNodeStatus(withToken(t, token), &sunreachv1.GetNodeStatusRequest{OmitTotals: true, IncludeRevocations: true}); status.Code(err) != expected {
+			t.Errorf("error=%v, expected %v", err, expected)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/process/node"
+	"github.com/sulvane/sunreach/internal/service/auth"
+)
+
+// A new cell can serve before it has heard any other node. So the authority keeps the
+// revocations that its commands have made or seen, and each new node's directory starts with them.
+
+func (d Directory) getRevocationsPath() string {
+	return filepath.Join(d.getAuthorityPath(), node.RevocationsFileName)
+}
+
+// mergeRevocations adds to the file at path, which may be absent, and returns its set.
+func mergeRevocations(path string, added []auth.Revocation) (*auth.Revocations, error) {
+	saved, err := auth.LoadRevocations(path)
+	if err != nil {
+		return nil, err
+	}
+	merged := saved.Merge(added)
+	if merged == saved {
+		return saved, nil
+	}
+	return merged, merged.Save(path)
+}
+
+// RecordRevocation adds revocation to the authority's, if the directory has the authority of world.
+func (d Directory) RecordRevocation(world *topology.World, revocation auth.Revocation) error {
+	if isAbsent(d.getKeyRingPath()) {
+		return nil
+	}
+	recorded, err := topology.LoadWorld(d.GetWorldPath())
+	if err == nil && recorded.Epoch == world.Epoch {
+		_, err = mergeRevocations(d.getRevocationsPath(), []auth.Revocation{revocation})
+	}
+	return err
+}
+
+// copyRevocations gives the authority's revocations to a node that has not run.
+func (d Directory) copyRevocations(member topology.Node) error {
+	revocations, err := auth.LoadRevocations(d.getRevocationsPath())
+	if err == nil {
+		_, err = mergeRevocations(filepath.Join(d.GetNodePath(member.Name), node.RevocationsFileName), revocations.List())
+	}
+	return err
+}
+
+// CollectRevocations adds those of the nodes in reports to the authority's. It only reports a set that it cannot get, as that of a silent node is missing too.
+func (e *Editor) CollectRevocations(ctx context.Context, reports []admin.NodeReport) error {
+	path := e.directory.getRevocationsPath()
+	collected, err := auth.LoadRevocations(path)
+	if err != nil {
+		return err
+	}
+	encodings, failure := e.client.FetchRevocations(ctx, reports, collected.GetDigest())
+	for _, encoded := range encodings {
+		added, err := auth.DecodeRevocations([]byte(encoded))
+		if err == nil {
+			collected, err = mergeRevocations(path, added)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if index := slices.IndexFunc(reports, func(report admin.NodeReport) bool {
+		return report.Status.GetRevocationDigest() == 0 && report.Status.GetRevocationCount() > uint64(collected.Len())
+	}); index >= 0 {
+		failure = errors.Join(failure, fmt.Errorf("the binary of node %s cannot send its revocations", reports[index].Name))
+	}
+	if failure != nil {
+		e.reportProgress(fmt.Sprintf("%v; copy that node's %s into the directory of each new node before its start", failure, node.RevocationsFileName))
+	}
+	return nil
+}
