@@ -123,3 +123,26 @@ func TestCellThatIsLostDuringTheAdditionOfARegionIsRestored(t *testing.T) {
 	sunreach.runCommand("topology add-region asia " + strings.ReplaceAll(addedMachines, ",", " ") + " --shard-count 1")
 	waitForText(t, "gold=5;", func() string { return formatAvailable(t, sunreach.runCommand("player show europe:1")) + ";" })
 }
+
+func TestAddedRegionThatNeverStartedGetsOtherMachines(t *testing.T) {
+	t.Parallel()
+	sunreach, running := startProtectedWorld(t)
+	sunreach.runCommand("topology add-region asia " + strings.ReplaceAll(allocateSpares(t, running, 3), ",", " ") + " --shard-count 2")
+	sunreach.writeFile("catalog.toml", strings.Replace(sunreach.runCommand("catalog example"), "assets = [", `assets = [{ id = 77, name = "shells", kind = "currency" },`, 1))
+	sunreach.runCommand("catalog update catalog.toml")
+	// The second machines do not start either, and the region with the catalog's shard is lost meanwhile.
+	sunreach.runCommand("restore --region asia=" + allocateSpares(t, running, 3))
+	sunreach.waitForArchive("latest", time.Now())
+	sunreach.runCommand("restore --region asia=" + allocateSpares(t, running, 3) + " --region europe=" + loseCells(t, running, "europe"))
+	for _, member := range sunreach.loadWorld().ListNodes() {
+		if !strings.HasPrefix(member.Name, "oceania") {
+			sunreach.startCommand("node --config " + running.GetDirectory().GetConfigPath(member.Name))
+		}
+	}
+	sunreach.runCommand("status --wait 2m")
+	sunreach.waitForOutput("player grant asia:1 shells=3 --key first", "OUTCOME_OK")
+	requireText(t, formatAvailable(t, sunreach.runCommand("player show europe:1")), "gold=5", true)
+	sunreach.runCommand("audit")
+	sunreach.waitForArchive("latest", time.Now())
+	sunreach.runCommand("restore --verify-only --directory verified " + running.GetDirectory().GetArchiveSettingsPath())
+}

@@ -52,14 +52,19 @@ func (s *WorldStatus) CheckRegionLogged(added topology.RegionID) (minCatalogRevi
 			minCatalogRevision = max(minCatalogRevision, replica.StartedCatalogRevision)
 		}
 	}
-	return minCatalogRevision, s.checkReplicas(s.World.Regions[:added], "logged the region", func(replica *sunreachv1.ReplicaStatus) bool {
+	return minCatalogRevision, s.checkReplicas(s.World.Regions[:added].ListShards(), "logged the region", func(replica *sunreachv1.ReplicaStatus) bool {
 		return replica.RegionCount > uint32(added)
 	})
 }
 
 // CheckCatalogRevision returns an error unless every shard of the regions before added has the catalog of revision.
 func (s *WorldStatus) CheckCatalogRevision(added topology.RegionID, revision uint64) error {
-	return s.checkReplicas(s.World.Regions[:added], fmt.Sprintf("applied catalog revision %d", revision), func(replica *sunreachv1.ReplicaStatus) bool {
+	return s.CheckShardCatalogs(s.World.Regions[:added].ListShards(), revision)
+}
+
+// CheckShardCatalogs returns an error unless each of shards has the catalog of revision.
+func (s *WorldStatus) CheckShardCatalogs(shards []topology.ShardID, revision uint64) error {
+	return s.checkReplicas(shards, fmt.Sprintf("applied catalog revision %d", revision), func(replica *sunreachv1.ReplicaStatus) bool {
 		return replica.RegionCount > 0 && replica.CatalogRevision >= revision
 	})
 }
@@ -67,7 +72,7 @@ func (s *WorldStatus) CheckCatalogRevision(added topology.RegionID, revision uin
 // CheckRegionsJoined returns an error unless every shard knows that every region serves.
 func (s *WorldStatus) CheckRegionsJoined() error {
 	layout := s.World.Regions
-	return s.checkReplicas(layout, "reported that region "+layout[len(layout)-1].Name+" serves", func(replica *sunreachv1.ReplicaStatus) bool {
+	return s.checkReplicas(layout.ListShards(), "reported that region "+layout[len(layout)-1].Name+" serves", func(replica *sunreachv1.ReplicaStatus) bool {
 		return int(replica.JoinedRegionCount) >= len(layout)
 	})
 }
@@ -93,17 +98,17 @@ func (s *WorldStatus) CheckMajorities() error {
 	return nil
 }
 
-// checkReplicas requires a replica of each shard of layout that matches. A replica applies only committed entries, so any one proves what its shard has done.
-func (s *WorldStatus) checkReplicas(layout topology.Layout, action string, matches func(*sunreachv1.ReplicaStatus) bool) error {
+// checkReplicas requires a replica of each of shards that matches. A replica applies only committed entries, so any one proves what its shard has done.
+func (s *WorldStatus) checkReplicas(shards []topology.ShardID, action string, matches func(*sunreachv1.ReplicaStatus) bool) error {
 	hasMatch := map[topology.ShardID]bool{}
 	for _, node := range s.Nodes {
 		for _, replica := range node.Status.GetReplicas() {
 			hasMatch[topology.ShardID(replica.Shard)] = hasMatch[topology.ShardID(replica.Shard)] || matches(replica)
 		}
 	}
-	for _, shard := range layout.ListShards() {
+	for _, shard := range shards {
 		if !hasMatch[shard] {
-			return fmt.Errorf("shard %s has not %s", layout.FormatShard(shard), action)
+			return fmt.Errorf("shard %s has not %s", s.World.Regions.FormatShard(shard), action)
 		}
 	}
 	return nil

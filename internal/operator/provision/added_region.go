@@ -82,7 +82,7 @@ func (e *Editor) checkRepeatedRegion(region topology.RegionID, specification top
 	})
 	if !existing.IsAdded || !hasMachine || specification.MaxCellCount > existing.ShardCount || specification.ShardCount != 0 && specification.ShardCount != existing.ShardCount {
 		return fmt.Errorf("region %q exists already, with shard_count=%d and the machines that `sunreach topology show` lists; "+
-			"`sunreach topology add-cell` adds machines to it", existing.Name, existing.ShardCount)
+			"`sunreach topology add-cell` adds machines to it, and `sunreach restore --region %[1]s=MACHINES` replaces machines that have never started", existing.Name, existing.ShardCount)
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ var errNoShardRemains = errors.New("no shard would remain; restore the whole wor
 type Result struct {
 	// Nodes are the cells' new nodes, whose directories are written.
 	Nodes []topology.Node
-	// Cuts has an element for each lost shard.
+	// Cuts has an element for each lost shard that had started.
 	Cuts []ShardCut
 }
 
@@ -45,7 +45,7 @@ type restore struct {
 	cellNames      []string
 	shards         []topology.ShardID
 
-	// cuts, chains, resumed and disks have an element for each of shards.
+	// resumed and disks have an element for each of shards. cuts and chains lack the unstarted ones, which are last.
 	cuts    []ShardCut
 	chains  []*archive.Chain
 	resumed []*archive.ResumedShard
@@ -86,7 +86,7 @@ func RestoreCells(ctx context.Context, editor *provision.Editor, cellNames []str
 	if err := r.prepareShards(ctx); err != nil {
 		return result, err
 	}
-	if err := r.forEachShard(ctx, r.storeShard); err != nil {
+	if err := forEachShard(ctx, len(r.shards), r.storeShard); err != nil {
 		return result, err
 	}
 	// The replay may have taken minutes.

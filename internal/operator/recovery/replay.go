@@ -55,9 +55,12 @@ func (r *restore) replayIntactLogs(ctx context.Context) error {
 	if err := r.discardReplays(); err != nil {
 		return err
 	}
-	count := len(r.shards)
-	r.cuts, r.chains, r.resumed, r.disks = make([]ShardCut, count), make([]*archive.Chain, count), make([]*archive.ResumedShard, count), make([]*storage.Disk, count)
-	err := r.forEachShard(ctx, func(ctx context.Context, index int) error {
+	count, err := r.partitionShards(ctx)
+	if err != nil {
+		return err
+	}
+	r.cuts, r.chains, r.resumed, r.disks = make([]ShardCut, count), make([]*archive.Chain, count), make([]*archive.ResumedShard, len(r.shards)), make([]*storage.Disk, len(r.shards))
+	err = forEachShard(ctx, count, func(ctx context.Context, index int) error {
 		cut, err := r.source.FindCut(ctx, r.previous.Regions, r.shards[index:index+1], archive.Latest)
 		if err == nil {
 			r.cuts[index], r.chains[index] = ShardCut{Shard: r.shards[index], Timestamp: cut.Timestamp, ArchivedEnd: cut.Timestamp}, cut.Chains[0]
@@ -82,7 +85,7 @@ func (r *restore) replayIntactLogs(ctx context.Context) error {
 					r.previous.Regions.FormatShard(cut.Shard), cut.ArchivedEnd.Sub(cut.Timestamp)))
 			}
 		}
-		return r.forEachShard(ctx, func(ctx context.Context, index int) error {
+		return forEachShard(ctx, count, func(ctx context.Context, index int) error {
 			if traces[index] == nil {
 				return nil
 			}
@@ -92,7 +95,10 @@ func (r *restore) replayIntactLogs(ctx context.Context) error {
 	for index, chain := range r.chains {
 		r.cuts[index].ArchivedEnd = max(r.cuts[index].ArchivedEnd, chain.StoredThrough)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.resumeUnstartedShards(ctx)
 }
 
 // replayShard sets resumed[index] to the state at the shard's cut.
@@ -100,20 +106,25 @@ func (r *restore) replayShard(ctx context.Context, index int, trace *ChannelTrac
 	if err := r.selectChain(ctx, index); err != nil {
 		return err
 	}
-	cut := r.cuts[index]
-	path := filepath.Join(r.getTemporaryPath(), cut.Shard.String())
+	if err := r.openDisk(index); err != nil {
+		return err
+	}
+	r.resumed[index], err = r.source.Resume(ctx, r.chains[index], r.cuts[index].Timestamp, r.disks[index].Store, func(state *economy.State, next hlc.Timestamp) {
+		trace.RecordState(state, next)
+	})
+	return err
+}
+
+// openDisk sets disks[index] to an empty one.
+func (r *restore) openDisk(index int) (err error) {
+	path := filepath.Join(r.getTemporaryPath(), r.shards[index].String())
 	if disk := r.disks[index]; disk != nil {
 		r.disks[index], r.resumed[index] = nil, nil
 		if err := errors.Join(disk.Close(), os.RemoveAll(path)); err != nil {
 			return err
 		}
 	}
-	if r.disks[index], err = storage.OpenWithSmallLog(path); err != nil {
-		return err
-	}
-	r.resumed[index], err = r.source.Resume(ctx, r.chains[index], cut.Timestamp, r.disks[index].Store, func(state *economy.State, next hlc.Timestamp) {
-		trace.RecordState(state, next)
-	})
+	r.disks[index], err = storage.OpenWithSmallLog(path)
 	return err
 }
 
@@ -134,10 +145,10 @@ func (r *restore) selectChain(ctx context.Context, index int) error {
 	return nil
 }
 
-func (r *restore) forEachShard(ctx context.Context, run func(ctx context.Context, index int) error) error {
+func forEachShard(ctx context.Context, shardCount int, run func(ctx context.Context, index int) error) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(min(runtime.GOMAXPROCS(0), maxReplayCount))
-	for index := range r.shards {
+	for index := range shardCount {
 		tasks.Go(func() error { return run(ctx, index) })
 	}
 	return tasks.Wait()
