@@ -8,6 +8,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/operator/recovery"
 )
 
 type overrideCommand struct {
@@ -17,6 +18,7 @@ type overrideCommand struct {
 	Shards         []string `name:"shard" placeholder:"REGION/INDEX" help:"With --node: the blocked shards, as status names them."`
 	LostCells      []string `name:"lost-cell" placeholder:"CELL" help:"Do not await this other cell of the region, because it is lost and will be restored."`
 	AcceptDataLoss bool     `help:"Confirm that acknowledged writes may be lost."`
+	IgnoreArchive  bool     `help:"Override although the archive has later writes, which a restore of the cell would keep."`
 }
 
 func (c *overrideCommand) Help() string {
@@ -54,6 +56,9 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := c.checkArchive(ctx, adminClient, world, shards); err != nil {
+		return err
+	}
 	var errs []error
 	for index, shard := range shards {
 		if effect, err := adminClient.OverrideReplica(ctx, node, shard, c.LostCells); err != nil {
@@ -72,6 +77,9 @@ func (c *overrideCommand) overrideCell(ctx context.Context, adminClient *admin.C
 	if err != nil {
 		return err
 	}
+	if err := c.checkArchive(ctx, adminClient, world, cell.Shards); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := adminClient.OverrideCell(ctx, world, cell, c.LostCells, func(node *topology.Node, shard topology.ShardID, effect admin.OverrideEffect) {
@@ -80,6 +88,19 @@ func (c *overrideCommand) overrideCell(ctx context.Context, adminClient *admin.C
 		return err
 	}
 	fmt.Fprintf(standardOutput, "Every shard of cell %s has a leader, and no replica is blocked.\n", cell.Name)
+	return nil
+}
+
+// checkArchive only warns of an unreadable archive, from which no cell can be restored either.
+func (c *overrideCommand) checkArchive(ctx context.Context, adminClient *admin.Client, world *topology.World, shards []topology.ShardID) error {
+	if c.IgnoreArchive {
+		return nil
+	}
+	err := recovery.CheckOverride(ctx, c.Directory, adminClient, world, shards)
+	if errors.Is(err, recovery.ErrArchiveIsAhead) {
+		return fmt.Errorf("%w. Only if that refuses, start the nodes and pass --ignore-archive", err)
+	}
+	printReasons("The archive may have later writes, but cannot be read:", err)
 	return nil
 }
 

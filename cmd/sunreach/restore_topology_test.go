@@ -146,3 +146,21 @@ func TestAddedRegionThatNeverStartedGetsOtherMachines(t *testing.T) {
 	sunreach.waitForArchive("latest", time.Now())
 	sunreach.runCommand("restore --verify-only --directory verified " + running.GetDirectory().GetArchiveSettingsPath())
 }
+
+func TestOverrideRefusesToDiscardWhatARestoreOfTheCellKeeps(t *testing.T) {
+	t.Parallel()
+	sunreach, running := startProtectedWorld(t)
+	nodes := running.GetWorld().FindCellByName("europe-1").Nodes
+	requireNoError(t, running.Kill(nodes[2].ID))
+	sunreach.waitForOutput("player grant europe:1 gold=2 --key second", "OUTCOME_OK")
+	sunreach.waitForArchive("latest", time.Now())
+	requireNoError(t, running.Kill(nodes[0].ID), running.Kill(nodes[1].ID), running.Wipe(nodes[0].ID), running.Wipe(nodes[1].ID))
+	for _, member := range nodes {
+		requireNoError(t, running.Restart(member.ID))
+	}
+	const advice, override = "sunreach restore --cell europe-1", "override --cell europe-1 --accept-data-loss"
+	sunreach.waitForOutput("status", advice)
+	sunreach.expectFailure(override, advice)
+	sunreach.expectFailure("override --node europe-1-c --shard europe/0 --accept-data-loss", advice)
+	sunreach.runCommand(override + " --ignore-archive")
+}

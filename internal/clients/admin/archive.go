@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // maxArchiveLagMilliseconds is the lag above which a node gets a notice.
@@ -65,8 +67,25 @@ func (s *WorldStatus) groupNodesByArchive() [][]string {
 	return slices.SortedFunc(maps.Values(namesByLocation), slices.Compare)
 }
 
+func (s *WorldStatus) usesStandbys() bool {
+	return slices.ContainsFunc(s.Nodes, func(node NodeReport) bool { return node.Status.GetStandby().GetEnabled() })
+}
+
+// CanRestoreCell reports whether the world uses standbys, and has a shard outside cell.
+func (s *WorldStatus) CanRestoreCell(cell *topology.Cell) bool {
+	return s.usesStandbys() && len(cell.Shards) < len(s.World.Regions.ListShards())
+}
+
+// describeCellRestore returns a sentence that begins with condition and advises the restore of cell, or "" unless CanRestoreCell.
+func (s *WorldStatus) describeCellRestore(cell *topology.Cell, condition string) string {
+	if !s.CanRestoreCell(cell) {
+		return ""
+	}
+	return fmt.Sprintf(". %s, stop the cell's nodes and run `sunreach restore --cell %s`, which keeps the archived writes and rolls no other cell back", condition, cell.Name)
+}
+
 func (s *WorldStatus) addProtection() {
-	if !slices.ContainsFunc(s.Nodes, func(node NodeReport) bool { return node.Status.GetStandby().GetEnabled() }) {
+	if !s.usesStandbys() {
 		return
 	}
 	noticeCount := len(s.Notices)

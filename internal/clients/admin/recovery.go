@@ -47,7 +47,8 @@ func (s *WorldStatus) addCellRecovery(cell *topology.Cell, replicas map[topology
 	if !lacksRequiredNode && len(blocked) > 0 && !slices.ContainsFunc(blocked, func(replica replicaReport) bool {
 		return len(listSalvagingNodes(replicas[topology.ShardID(replica.Shard)])) > 0
 	}) {
-		s.addProblem("cell %s has blocked replicas. Start the nodes that they wait for. If those cannot return, run `sunreach override --cell %[1]s --accept-data-loss`", cell.Name)
+		s.addProblem("cell %s has blocked replicas. Start the nodes that they wait for. If those cannot return, run `sunreach override --cell %[1]s --accept-data-loss`%s", cell.Name,
+			s.describeCellRestore(cell, "If the remaining disks are behind, as a demoted node's is, do not override. Instead"))
 	}
 }
 

@@ -210,8 +210,8 @@ func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport)
 			s.addProblem("shard %s has failed on node %s: %s. Its log is intact, and the node's log has the stack trace. "+
 				"Restart the node; if the failure repeats, install a binary without that defect", report.Name, replica.node.Name, replica.HaltReason)
 		case replica.HaltReason != "":
-			s.addProblem("shard %s has stopped on node %s: %s. Put its cell's latest disks back, or restore the world from a backup",
-				report.Name, replica.node.Name, replica.HaltReason)
+			s.addProblem("shard %s has stopped on node %s: %s. Put its cell's latest disks back, or restore the world from a backup%s",
+				report.Name, replica.node.Name, replica.HaltReason, s.describeCellRestore(cell, "Before you restore the world"))
 			s.Health = HealthUnavailable
 		case replica.BlockedReason != "" && s.hasIncompatibleReplica(replicas):
 			s.addProblem("shard %s is blocked on node %s until every node of its cell has a binary for cluster version %d",
