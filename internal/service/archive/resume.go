@@ -49,6 +49,9 @@ func (s *ResumedShard) Mark(lastDropIDs []uint64) error {
 
 // WriteReplica is a replication.ShardSource for the shard. The replica gets its sealed history from the archive while it serves.
 func (s *ResumedShard) WriteReplica(write func(*kv.Batch) error) (index uint64, err error) {
+	if s.cut == 0 { // A genesis has no history, and no replay that could supply any.
+		return s.index, replicastore.CopyRanges(s.records, kv.Ranges{kv.NewPrefixRange(replicastore.ChecksumsKey...), replicastore.MachineKeys}, write)
+	}
 	return s.index, replicastore.CopyLiveState(s.records, historyLayout, s.index, write)
 }
 
