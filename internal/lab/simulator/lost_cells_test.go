@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
@@ -184,4 +186,21 @@ func TestMoveIsUnprotectedUntilTheDestinationsStandbyHasTheShardsLog(t *testing.
 		s.archive.isDown = false
 		s.requireWithin(10*time.Second, "the outage", s.findUnprotectedNode)
 	}).Failures)
+}
+
+func TestLostLinkBetweenOneLeaderAndItsStandbyKeepsTheProtection(t *testing.T) {
+	runStandbyCase(t, func(s *script) {
+		leader := s.findLeader(s.shard)
+		standby := s.machines[leader.process.engine.GetStandbyStatus().GetGates()[1].StandbyNodeId-1]
+		heal := s.network.cutLinks([]*machine{leader}, []*machine{standby}, false)
+		s.requireDelivery(s.receiver, 10*time.Second)
+		s.runFor(10 * time.Second)
+		var failure error
+		if problem := s.findUnprotectedNode(); problem != "" {
+			failure = errors.New(problem)
+		}
+		expectedfailure.Require(t, "operator17-3", failure)
+		heal()
+		s.requireWithin(10*time.Second, "the heal", s.findUnprotectedNode)
+	})
 }
