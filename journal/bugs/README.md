@@ -742,3 +742,8 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [limits17-3: each page of an item's history scanned all its entries on a shard that it had left](limits17-3-item-history-rescans.md)
 - [limits17-4: a stream reported a restore that never happened](limits17-4-empty-claims-expire-stream.md)
 - [limits17-5: large trades that expired together stalled writes](limits17-5-large-trade-expiry.md)
+- [fixes18c-3: large offers return more slowly after a cut (open)](fixes18c-3-deferred-offers-drain-slowly.md)
+- [operator17-1: a restored region accepts revoked tokens](operator17-1-restored-region-accepts-revoked-tokens.md)
+- [operator17-2: an added region whose machines never start cannot be given others](operator17-2-added-region-never-starts.md)
+- [operator17-3: one lost link makes a whole region bypass its standby (open)](operator17-3-one-lost-link-ends-protection.md)
+- [operator17-4: `status` advises the lossy procedures although the lossless one is available](operator17-4-override-before-cell-restore.md)

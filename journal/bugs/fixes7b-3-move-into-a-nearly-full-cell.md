@@ -18,8 +18,8 @@ A move still waited for space before version 5, and if the disks filled after it
   Moves now release at most 1 MiB during one pause of a leader (`TestMoveReleasesABoundedPartOfAPausedLane`). **A move behind more still waits for space:** `TestMoveBehindABacklogIntoACellWithNearlyFullDisksEnds` is the expected failure.
 - **Rejected without a build.** Sending the inventory in the market lane changes the lane of a move that spans the finalization, and with it the order. Looking for a move's messages in the waiting batches misses those behind a full window.
 - **Test.** `TestUnannouncedMoveIntoACellWithNearlyFullDisksEnds`.
-- **fixes16a-1.** Inventories counted against that 1 MiB too, so a tester, a model, stranded a player of 1.5 MB and the next one without any transfer. Batches with a part of a move now have their own 8 MiB,
-  and a channel stays paused from its first batch beyond either allowance, which keeps its order. `TestMovesOfLargeInventoriesIntoACellWithNearlyFullDisksEnd`, `TestInventoriesHaveTheirOwnAllowanceInAPause`.
-- **Why inventories stay bounded.** Before version 5 no move is refused, so unbounded ones could fill the followers as in fixes14c-1. A follower reports only that it has reached its reserve, and that report's format is released.
+- **fixes16a-1 (open).** Inventories count against that 1 MiB too, so a tester, a model, stranded a player of 1.5 MB and the next one without any transfer. `TestMoveOfAnInventoryBeyondTheAllowanceIntoACellWithNearlyFullDisksEnds` is the expected failure.
+- **Tried and undone.** Batches with a part of a move got their own 8 MiB per shard. Another tester then moved 36 players of 1.5 MB into six shards on disks of 256 MiB, and all three nodes exited for lack of space (fixes18c-1).
+  A forwarded mailbox still counted as transfers, too (fixes18c-2). A cell that stops is worse than a player who waits.
+- **Why the bound is small.** Before version 5 no move is refused. A follower reports only that it has reached its reserve, not its size, and that report's format is released.
   Its free space is also polled only once a second, in which a channel can deliver more than the critical reserve of a small disk.
-  `TestMoveOfAnInventoryBeyondTheAllowanceIntoACellWithNearlyFullDisksEnds` is the expected failure.

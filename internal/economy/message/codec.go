@@ -9,7 +9,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
-	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
@@ -144,15 +143,4 @@ func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 		decoder.Fail()
 	}
 	return decoder.Err()
-}
-
-// HasMoveCredit reports whether batch has a CreditMove.
-func HasMoveCredit(batch outbox.Batch) bool {
-	var incoming Incoming
-	for encoded := range batch.Messages() {
-		if incoming.Decode(batch.Source, encoded) == nil && incoming.Kind == KindCredit && incoming.Credit.Kind == CreditMove {
-			return true
-		}
-	}
-	return false
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/deque"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/engine/admission"
 )
@@ -73,18 +72,15 @@ type Receiver struct {
 	// While isPaused, the transfers of all sources but unpausedSources wait, except in the transfer lane of moveSources.
 	isPaused, lacksDiskSpace     bool
 	unpausedSources, moveSources []topology.ShardID
-	// inventorySizeBytes of moveSources have passed during this pause in batches with an inventory, and moveSizeBytes in others.
-	moveSizeBytes, inventorySizeBytes int
-	// exhaustedSources are those of moveSources that have a batch beyond an allowance, which no later one may overtake.
-	exhaustedSources []topology.ShardID
-	hasInventory     func(outbox.Batch) bool
-	unreported       []*inboundChannel
-	congestion       admission.Congestion
+	// moveSizeBytes have passed as those of moveSources during this pause.
+	moveSizeBytes int
+	unreported    []*inboundChannel
+	congestion    admission.Congestion
 }
 
 // NewReceiver returns a Receiver that continues from inbox's high-water marks.
 func NewReceiver(destination topology.ShardID, inbox *outbox.Inbox) *Receiver {
-	return &Receiver{destination: destination, inbox: inbox, channels: map[channelKey]*inboundChannel{}, hasInventory: message.HasMoveCredit}
+	return &Receiver{destination: destination, inbox: inbox, channels: map[channelKey]*inboundChannel{}}
 }
 
 // Receive queues the messages of segment that continue their channel.
@@ -124,29 +120,18 @@ func (r *Receiver) queueBatch(batch queuedBatch) {
 	}
 }
 
-// These bound what moves release during one pause, because the leader does not know how much of its followers' reserve is left.
-const (
-	maxInventorySizeBytes = 8 << 20
-	// maxMoveSizeBytes is for the other messages. A lane is ordered, so a whole backlog can precede an inventory.
-	maxMoveSizeBytes = 1 << 20
-)
+// maxMoveSizeBytes bounds what moves release during one pause. A lane is ordered, so a whole backlog can precede an
+// inventory, and the leader does not know how much of its followers' reserve is left.
+const maxMoveSizeBytes = 1 << 20
 
 // admitBatch reports whether batch may pass a pause.
 func (r *Receiver) admitBatch(batch *outbox.Batch) bool {
 	if !r.isPaused || batch.Lane == outbox.LaneMarket || slices.Contains(r.unpausedSources, batch.Source) {
 		return true
-	} else if batch.Lane != outbox.LaneTransfer || !slices.Contains(r.moveSources, batch.Source) || slices.Contains(r.exhaustedSources, batch.Source) {
+	} else if batch.Lane != outbox.LaneTransfer || !slices.Contains(r.moveSources, batch.Source) || r.moveSizeBytes >= maxMoveSizeBytes {
 		return false
 	}
-	sizeBytes, maxSizeBytes := &r.moveSizeBytes, maxMoveSizeBytes
-	if r.hasInventory(*batch) {
-		sizeBytes, maxSizeBytes = &r.inventorySizeBytes, maxInventorySizeBytes
-	}
-	if *sizeBytes >= maxSizeBytes {
-		r.exhaustedSources = append(r.exhaustedSources, batch.Source)
-		return false
-	}
-	*sizeBytes += len(batch.Data)
+	r.moveSizeBytes += len(batch.Data)
 	return true
 }
 
@@ -170,7 +155,7 @@ func (r *Receiver) PauseTransfers(unpausedSources, moveSources []topology.ShardI
 // ResumeTransfers undoes any PauseTransfers.
 func (r *Receiver) ResumeTransfers() {
 	if r.isPaused {
-		r.isPaused, r.moveSizeBytes, r.inventorySizeBytes, r.exhaustedSources = false, 0, 0, nil
+		r.isPaused, r.moveSizeBytes = false, 0
 		r.requeueWaitingBatches()
 	}
 }

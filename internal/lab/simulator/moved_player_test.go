@@ -163,38 +163,11 @@ func TestUnannouncedMoveIntoACellWithNearlyFullDisksEnds(t *testing.T) {
 	}))
 }
 
-func TestMovesOfLargeInventoriesIntoACellWithNearlyFullDisksEnd(t *testing.T) {
-	t.Parallel()
-	reportFailures(t, runCaseVariantAt(format.Version4, 0, func(s *script) {
-		players, attributes := []string{s.sender, s.createPlayer(s.shard, 2000)}, `{"a":"`+strings.Repeat("x", 1000)+`"}`
-		for range 15 {
-			s.requireWrite(s.sender, `mint{reason:"seed" amounts{asset:"sword" quantity:100 attributes:%q}}`, attributes)
-		}
-		for _, member := range s.machines {
-			member.isDiskNearlyFull = member.region == 1
-		}
-		s.runFor(time.Second)
-		successor := topology.PlayerID{Region: 1, Account: 7000}
-		destination := s.world.GetShardMap().GetPlayerShard(successor)
-		for _, player := range players {
-			for successor.Account++; s.world.GetShardMap().GetPlayerShard(successor) != destination; successor.Account++ {
-			}
-			newID := s.world.Regions.FormatPlayer(successor)
-			s.beginAttempt(write{request: s.newRequest(player, `move_player{new_player:%q}`, newID), entry: s.getCell()[0], acceptsRefusal: true})
-			s.runFor(5 * time.Second)
-			s.requireGold(newID, 1000)
-		}
-		for _, member := range s.machines {
-			member.isDiskNearlyFull = false
-		}
-	}))
-}
-
 func TestMoveOfAnInventoryBeyondTheAllowanceIntoACellWithNearlyFullDisksEnds(t *testing.T) {
 	t.Parallel()
 	reportFailures(t, runCaseVariantAt(format.Version4, 0, func(s *script) {
 		newID, attributes := s.world.Regions.FormatPlayer(topology.PlayerID{Region: 1, Account: 7000}), `{"a":"`+strings.Repeat("x", 1000)+`"}`
-		for range 88 {
+		for range 15 {
 			s.requireWrite(s.sender, `mint{reason:"seed" amounts{asset:"sword" quantity:100 attributes:%q}}`, attributes)
 		}
 		setNearlyFull := func(isNearlyFull bool) {
