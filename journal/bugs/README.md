@@ -747,3 +747,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [operator17-2: an added region whose machines never start cannot be given others](operator17-2-added-region-never-starts.md)
 - [operator17-3: one lost link makes a whole region bypass its standby (open)](operator17-3-one-lost-link-ends-protection.md)
 - [operator17-4: `status` advises the lossy procedures although the lossless one is available](operator17-4-override-before-cell-restore.md)
+- [fixes18b-2: during a move, nothing repaired the source's live state](fixes18b-2-move-prevents-state-repair.md)

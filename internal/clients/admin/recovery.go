@@ -45,7 +45,7 @@ func (s *WorldStatus) addCellRecovery(cell *topology.Cell, replicas map[topology
 	// An override of the cell would also discard the logs of the replicas that are being salvaged.
 	blocked := s.listBlockedReplicas(cell, replicas)
 	if !lacksRequiredNode && len(blocked) > 0 && !slices.ContainsFunc(blocked, func(replica replicaReport) bool {
-		return len(listSalvagingNodes(replicas[topology.ShardID(replica.Shard)])) > 0
+		return len(s.listSalvagingNodes(replicas[topology.ShardID(replica.Shard)])) > 0
 	}) {
 		s.addProblem("cell %s has blocked replicas. Start the nodes that they wait for. If those cannot return, run `sunreach override --cell %[1]s --accept-data-loss`%s", cell.Name,
 			s.describeCellRestore(cell, "If the remaining disks are behind, as a demoted node's is, do not override. Instead"))
@@ -53,10 +53,19 @@ func (s *WorldStatus) addCellRecovery(cell *topology.Cell, replicas map[topology
 }
 
 // listSalvagingNodes returns the names of the nodes that have no state of a shard with replicas, but may have its log in a salvage copy.
-func listSalvagingNodes(replicas []replicaReport) (names []string) {
-	for _, replica := range replicas {
-		if replica.State == "joining" && replica.node.Status.GetHasSalvageCopy() {
-			names = append(names, replica.node.Name)
+// A member on a move's source or on a departing node has no joining replica in its place.
+func (s *WorldStatus) listSalvagingNodes(replicas []replicaReport) (names []string) {
+	for nodeIndex := range s.Nodes {
+		node := &s.Nodes[nodeIndex]
+		if !node.Status.GetHasSalvageCopy() {
+			continue
+		}
+		index := slices.IndexFunc(replicas, func(replica replicaReport) bool { return replica.node.ID == node.ID })
+		isMember := slices.ContainsFunc(replicas, func(replica replicaReport) bool {
+			return slices.Contains(slices.Concat(replica.VoterNodeIds, replica.DemotedNodeIds), uint32(node.ID))
+		})
+		if index >= 0 && replicas[index].State == "joining" || index < 0 && isMember {
+			names = append(names, node.Name)
 		}
 	}
 	return names

@@ -216,10 +216,10 @@ func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport)
 		case replica.BlockedReason != "" && s.hasIncompatibleReplica(replicas):
 			s.addProblem("shard %s is blocked on node %s until every node of its cell has a binary for cluster version %d",
 				report.Name, replica.node.Name, s.ClusterVersion)
-		case replica.BlockedReason != "" && len(listSalvagingNodes(replicas)) > 0:
+		case replica.BlockedReason != "" && len(s.listSalvagingNodes(replicas)) > 0:
 			s.addProblem("shard %s is blocked on node %s while nodes %v repair their damaged replicas, whose logs in salvage-N or corrupt-N may have later writes. "+
 				"Only if that lasts for minutes while every node runs, copy those directories, and restore a backup or give up those writes with an override",
-				report.Name, replica.node.Name, listSalvagingNodes(replicas))
+				report.Name, replica.node.Name, s.listSalvagingNodes(replicas))
 		case replica.BlockedReason != "":
 			s.addProblem("shard %s is blocked on node %s: %s", report.Name, replica.node.Name, replica.BlockedReason)
 		case replica.RegionCount > 0 && replica.JoinedRegionCount <= uint32(shard.Region()):

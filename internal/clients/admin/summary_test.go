@@ -142,6 +142,26 @@ func TestNoOverrideIsAdvisedWhilePeersSalvageTheirReplicas(t *testing.T) {
 	}
 }
 
+func TestNoOverrideIsAdvisedWhileVotersWithoutAReplicaHaveSalvageCopies(t *testing.T) {
+	t.Parallel()
+	for _, areVoters := range []bool{false, true} {
+		world, reports := createHealthyReports(t)
+		blocked := reports[3].Status.Replicas[0]
+		if blocked.State, blocked.BlockedReason = "quarantined", "it has the most complete log"; !areVoters {
+			blocked.VoterNodeIds = []uint32{4, 7, 8}
+		}
+		for _, report := range reports[4:] {
+			report.Status.Replicas, report.Status.HasSalvageCopy = nil, true
+		}
+		problems := strings.Join(SummarizeStatus(world, reports).Problems, "\n")
+		for text, isExpected := range map[string]bool{"sunreach override": !areVoters, "most complete log": !areVoters, "may have later writes": areVoters} {
+			if strings.Contains(problems, text) != isExpected {
+				t.Errorf("are_voters=%t: problems=%q, expected has_text=%t for %q", areVoters, problems, isExpected, text)
+			}
+		}
+	}
+}
+
 func TestKeyThatAnotherNodeHasRetiredIsAProblem(t *testing.T) {
 	world, reports := createHealthyReports(t)
 	for _, report := range reports {

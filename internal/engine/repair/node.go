@@ -56,6 +56,8 @@ type Node struct {
 	config Config
 	// replicas is sorted by shard.
 	replicas []*Replica
+	// discarded are those of SetDiscardedShards.
+	discarded []*Replica
 	// copyMode is that of the requests whose records are stored.
 	copyMode      Mode
 	salvagesState bool
@@ -156,6 +158,9 @@ func (n *Node) Tick() {
 		}
 		replica.tickStateSalvage()
 	}
+	for _, replica := range n.discarded {
+		replica.tickStateSalvage()
+	}
 	n.serveRequests()
 	n.requestHistory()
 }
@@ -209,8 +214,8 @@ func (n *Node) requestHistory() {
 func (n *Node) ReceiveResponse(from topology.NodeID, shard topology.ShardID, response *Response) {
 	replica := n.findReplica(shard)
 	switch {
-	case replica != nil && response.Mode == ModeSalvaged:
-		if replica.stateSalvage != nil {
+	case response.Mode == ModeSalvaged:
+		if replica = n.findSalvagingReplica(shard); replica != nil && replica.stateSalvage != nil {
 			replica.stateSalvage.receiveResponse(from, response)
 		}
 	case replica == nil || replica.verification.receiveResponse(from, response) || replica.copy == nil:

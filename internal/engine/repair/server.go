@@ -86,6 +86,9 @@ func (*historySource) Close() {}
 // readResponse calls done with about limitBytes of records or a refusal, and reports whether that takes a read.
 func (n *Node) readResponse(request queuedRequest, limitBytes int, done func(*Response)) bool {
 	response, replica, minIndex := &Response{Mode: request.Mode}, n.findReplica(request.shard), request.MinIndex
+	if request.Mode == ModeSalvaged {
+		replica = n.findSalvagingReplica(request.shard)
+	}
 	isRefused := replica == nil || replica.group.GetState().isEmpty()
 	if isRefused && replica != nil && request.Mode == ModeSalvaged {
 		replica.readDiscardedResponse(request, limitBytes, done)

@@ -54,7 +54,7 @@ func (n *Node) SetStateSalvage(isEnabled bool) { n.salvagesState = isEnabled }
 
 // ListSalvagedStates returns the states that are ready for the shards of which the node has no state, and knows no leader.
 func (n *Node) ListSalvagedStates() (states []SalvagedState) {
-	for _, replica := range n.replicas {
+	for _, replica := range slices.Concat(n.replicas, n.discarded) {
 		if s := replica.stateSalvage; s != nil && s.result != nil && replica.group.GetState().isStateless() {
 			states = append(states, *s.result)
 		}
@@ -98,10 +98,12 @@ func (s *stateSalvage) advance() {
 	}
 }
 
+// listPeers returns the members' nodes that the topology still has. The placement omits a move's source and departing nodes.
 func (s *stateSalvage) listPeers() []topology.NodeID {
-	r := s.replica
+	config := &s.replica.node.config
 	return slices.DeleteFunc(replicastore.ListNodes(s.discarded.metadata.Configuration.ListMembers()), func(node topology.NodeID) bool {
-		return node == r.node.config.Node || !slices.Contains(r.group.GetState().Placement, node)
+		_, cell := config.Environment.GetWorld().FindNode(node)
+		return node == config.Node || cell == nil
 	})
 }
 

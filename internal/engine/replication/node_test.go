@@ -112,6 +112,9 @@ func (n *node) start() {
 	})
 	c.requireNoError(err)
 	n.rebuiltReplicas = nil
+	salvagedLogs, err := replication.DecodeSalvagedLogs(n.id, n.salvagedLogs)
+	c.requireNoError(err)
+	p.host.SetSalvagedLogs(salvagedLogs)
 	p.runCycle(func() {})
 }
 

@@ -76,7 +76,7 @@ func TestRandomDamageToSealedUnitsIsRepairedExactlyOrRefused(t *testing.T) {
 func (c *cluster) runStateSalvage(duration time.Duration) {
 	for deadline := c.now + duration; c.now < deadline; c.runFor(time.Second) {
 		for _, n := range c.nodes {
-			if states := n.process.host.Repair().ListSalvagedStates(); len(states) > 0 {
+			if states := n.process.host.ListSalvagedStates(); len(states) > 0 {
 				var err error
 				n.rebuiltReplicas, err = replication.AttachSalvagedLogs(n.id, states, n.salvagedLogs)
 				c.requireNoError(err)

@@ -166,7 +166,7 @@ func (h *Host) ListStatelessShards() (shards []topology.ShardID) {
 			shards = append(shards, g.shard)
 		}
 	}
-	return shards
+	return append(shards, h.listDiscardedShards()...)
 }
 
 // Repair returns the part that restores missing history.

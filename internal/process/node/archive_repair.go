@@ -100,11 +100,7 @@ func (r *archiveRepair) rebuildReplicas(ctx context.Context, source *archive.Arc
 	if len(shards) == 0 {
 		return nil
 	}
-	copies, err := r.disk.ReadSalvagedLogs()
-	if err != nil {
-		return err
-	}
-	logs, err := replication.DecodeSalvagedLogs(r.config.NodeID, copies)
+	logs, err := r.readSalvagedLogs(r.disk)
 	if err != nil {
 		return err
 	}
@@ -124,9 +120,8 @@ func (r *archiveRepair) rebuildReplicas(ctx context.Context, source *archive.Arc
 	_ = replays.Wait() // One shard's error must not end the others.
 	var rebuilt rebuiltReplicas
 	err = r.loop.execute(ctx, func() {
-		stateless := r.loop.engine.Host().ListStatelessShards()
 		for index, shard := range shards {
-			if logs[shard] != nil && errs[index] == nil && slices.Contains(stateless, shard) {
+			if logs[shard] != nil && errs[index] == nil && r.loop.engine.Host().AdmitRebuiltState(shard, results[index].Metadata) {
 				rebuilt = append(rebuilt, results[index])
 			}
 		}

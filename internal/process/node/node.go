@@ -233,6 +233,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer n.startReplacementPolling()()
 	defer n.startArchiving(disk)()
 	defer n.startArchiveRepair(disk, stopLoop)()
+	defer n.startSalvagedLogScan(disk)()
 	defer n.startStateSalvage(disk, stopLoop)()
 	if addresses.MonitoringAddress != "" {
 		monitoringServer, err := monitoring.StartServer(addresses.MonitoringAddress, n, n.tracer.GetCollector())
