@@ -63,10 +63,15 @@ func (p *player) sendWrite(ctx context.Context, key string, request *sunreachv1.
 		switch response.Outcome {
 		case sunreachv1.Outcome_OUTCOME_PENDING, sunreachv1.Outcome_OUTCOME_UNKNOWN:
 			mayTakeEffect = true
-		case sunreachv1.Outcome_OUTCOME_REFUSED, sunreachv1.Outcome_OUTCOME_ERROR:
-			if !mayTakeEffect { // Neither says anything about an earlier call.
+		case sunreachv1.Outcome_OUTCOME_REFUSED:
+			if !mayTakeEffect { // A refusal says nothing about an earlier call.
 				return response, err
 			}
+		case sunreachv1.Outcome_OUTCOME_ERROR:
+			if mayTakeEffect { // Nor does an error, such as an expired token.
+				return nil, fmt.Errorf("the outcome of key=%s is unknown: %w", key, err)
+			}
+			return response, err
 		default:
 			return response, err
 		}
