@@ -748,3 +748,5 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [operator17-3: one lost link makes a whole region bypass its standby (open)](operator17-3-one-lost-link-ends-protection.md)
 - [operator17-4: `status` advises the lossy procedures although the lossless one is available](operator17-4-override-before-cell-restore.md)
 - [fixes18b-2: during a move, nothing repaired the source's live state](fixes18b-2-move-prevents-state-repair.md)
+- [fixes18a-1: `bid_too_low` after a drop's auction has been read as cancelled](fixes18a-1-cancelled-drop-bid-too-low.md)
+- [fixes18a-2: a floor outlasts its auction if the bidder's timestamps are slow](fixes18a-2-floor-aged-by-slow-clock.md)

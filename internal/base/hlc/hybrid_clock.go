@@ -2,6 +2,9 @@ package hlc
 
 import "time"
 
+// MaxSlowdownFactor is the most by which a running node's timestamps are slower than its monotonic clock.
+const MaxSlowdownFactor = 2
+
 // HybridClock is a node's source of entry timestamps: its cell's time, or later
 // if a cell with a faster clock has sent it a timestamp. While it is ahead it
 // runs at half speed. So the cell's time catches up, and meanwhile cuts and
@@ -15,7 +18,7 @@ type HybridClock struct {
 
 // Advance sets the monotonic time and the cell's time.
 func (c *HybridClock) Advance(monotonic time.Duration, cellTime Timestamp) {
-	c.observed += Timestamp(monotonic.Microseconds()/2 - c.monotonic.Microseconds()/2)
+	c.observed += Timestamp(monotonic.Microseconds()/MaxSlowdownFactor - c.monotonic.Microseconds()/MaxSlowdownFactor)
 	c.monotonic, c.cellTime = monotonic, cellTime
 }
 

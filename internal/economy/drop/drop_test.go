@@ -169,7 +169,7 @@ func TestRequestThatOvertakesDropDefinitionIsDecided(t *testing.T) {
 			w.HealNetwork()
 			key := w.QueueWrite(w.AddPlayer(topology.NewShardID(1, 1-decider.Index()), 100), w.NewKey(), format, target)
 			if w.RunUntilIdle(); name == "remove_listing" {
-				w.AdvanceWithEntries(time.Second) // The removal of an auction takes that long.
+				w.AdvanceWithEntries(2 * time.Second) // The removal of an auction takes that long.
 			}
 			w.RequireCode(key, "ok")
 			w.GetDelay = func(_, _ topology.ShardID) time.Duration { return 0 }

@@ -17,8 +17,10 @@ import (
 
 const (
 	factSlotBits = 8
-	// maxFloorAge exceeds the round trip in which the bids on a hot auction renew its floor.
+	// maxFloorAge exceeds the two round trips from a request for a hot auction's floor to the settlement of the next.
 	maxFloorAge = time.Second
+	// maxPromisedDuration is the true time that maxFloorAge can take on the bidder's shard.
+	maxPromisedDuration = hlc.MaxSlowdownFactor * maxFloorAge
 	// closedFloor is the floor of a closed listing, which no bid reaches.
 	closedFloor = math.MaxUint64
 )
@@ -37,8 +39,18 @@ type fact struct {
 // factCache is direct-mapped, so it is bounded and evicts identically on all
 // replicas. A hot listing that is evicted returns with its next settlement.
 type factCache struct {
-	slots   [1 << factSlotBits]fact
-	isDirty bool
+	slots [1 << factSlotBits]fact
+	// gapEndedAt is the timestamp of the last entry that followed a gap. It is zero before format.Version5.
+	gapEndedAt hlc.Timestamp
+	isDirty    bool
+}
+
+// expireFloors follows a gap, in which a timestamp that is ahead of its cell may not have advanced at all.
+func (c *factCache) expireFloors(gapEndedAt hlc.Timestamp) {
+	for index := range c.slots {
+		c.slots[index].openUntil = 0
+	}
+	c.gapEndedAt, c.isDirty = gapEndedAt, true
 }
 
 func (c *factCache) getSlot(listingID uint64) *fact {
@@ -70,7 +82,7 @@ func (l *Listings) getMinOpenDuration(value *record) time.Duration {
 	if l.Superseded.RejectsOnFloorOfAnyAge || isCancellable || value.Auction.BuyoutPrice > 0 || l.removals.hasListing(value.ID) {
 		return 0
 	}
-	return min(max(value.ClosesAt.Sub(l.Clock.Now), 0), maxFloorAge)
+	return min(max(value.ClosesAt.Sub(l.Clock.Now), 0), maxPromisedDuration)
 }
 
 // mayHaveEnded reports whether bid_too_low from this shard could be a wrong answer for the auction listingID.
@@ -116,8 +128,9 @@ func (c *factCache) learnFromSettlement(hold *holds.Hold, settlement *message.Se
 	}
 	if floor != 0 {
 		learned := fact{listingID: listingID, floor: floor, timestamp: settlement.Result.Timestamp}
-		if settlement.MinOpenDuration > 0 {
-			learned.openUntil = hold.Value.CreatedAt.Add(settlement.MinOpenDuration) // The request precedes the decision, whatever the other cell's clocks say.
+		if settlement.MinOpenDuration > 0 && hold.Value.CreatedAt >= c.gapEndedAt {
+			// The request precedes the decision, whatever the other cell's clocks say.
+			learned.openUntil = hold.Value.CreatedAt.Add(settlement.MinOpenDuration / hlc.MaxSlowdownFactor)
 		}
 		*c.getSlot(listingID) = learned
 		c.isDirty = true
@@ -132,6 +145,9 @@ func (c *factCache) append(buffer []byte) []byte {
 		if slot.openUntil != 0 {
 			buffer = records.AppendIntegers(buffer, uint64(index), uint64(slot.openUntil))
 		}
+	}
+	if c.gapEndedAt != 0 {
+		buffer = records.AppendIntegers(buffer, uint64(len(c.slots)), uint64(c.gapEndedAt))
 	}
 	return buffer
 }
@@ -152,7 +168,10 @@ func (c *factCache) LoadRecord(_ []byte, decoder *wire.Decoder) {
 		c.slots[index] = fact{decoder.ReadUvarint(), decoder.ReadUvarint(), hlc.Timestamp(decoder.ReadUvarint()), 0}
 	}
 	for decoder.Len() > 0 && decoder.Err() == nil {
-		slot := &c.slots[decoder.ReadUvarint()%uint64(len(c.slots))]
-		records.ReadInteger(decoder, &slot.openUntil)
+		if index := decoder.ReadUvarint(); index < uint64(len(c.slots)) {
+			records.ReadInteger(decoder, &c.slots[index].openUntil)
+		} else {
+			records.ReadInteger(decoder, &c.gapEndedAt)
+		}
 	}
 }

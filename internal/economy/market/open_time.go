@@ -110,6 +110,9 @@ func (o *openTimeRules) expireNext(uint64) {
 func (o *openTimeRules) beginEntry(previousTime hlc.Timestamp, followsGap bool) {
 	if followsGap {
 		o.removals.skipGap(o.Clock.Now.Sub(previousTime))
+		if !o.Superseded.RejectsOnFloorOfAnyAge {
+			o.facts.expireFloors(o.Clock.Timestamp)
+		}
 	}
 	if o.OpenClock.SetRefusing(o.RefusesWrites) {
 		o.Drops.ReportOutageEnd()

@@ -19,7 +19,7 @@ import (
 )
 
 // Other shards answer bid_too_low for as long as an auction has promised to stay open; see getMinOpenDuration. So the removal of such
-// an auction is deferred by maxFloorAge, in which it promises nothing more. It cannot sell meanwhile: it has no buyout price, and its close completes the removal.
+// an auction is deferred by maxPromisedDuration, in which it promises nothing more. It cannot sell meanwhile: it has no buyout price, and its close completes the removal.
 
 // removalProgressPerGap is the part of a gap that counts towards that delay. A gap may be only a step of the clocks, but repeated ones must not prevent a removal.
 const removalProgressPerGap = 50 * time.Millisecond
@@ -60,7 +60,7 @@ func (l *Listings) decideRemoval(request *message.Request) command.Result {
 	if target == nil {
 		return result
 	}
-	decided := removal{request.Target, request.HoldID, request.Player, bytes.Clone(request.ExternalReference), l.Clock.Now.Add(maxFloorAge)}
+	decided := removal{request.Target, request.HoldID, request.Player, bytes.Clone(request.ExternalReference), l.Clock.Now.Add(maxPromisedDuration)}
 	if l.removals.hasListing(target.Key) || l.getMinOpenDuration(&target.Value) > 0 {
 		l.removals.pushRemoval(decided)
 	} else {

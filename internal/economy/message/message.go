@@ -161,7 +161,7 @@ type Settlement struct {
 	Seller topology.PlayerID
 	// BidFloor is zero, or a lower bound of the listing's least acceptable bid.
 	BidFloor uint64
-	// MinOpenDuration is the time from the decision for which only an operator can end the auction. It needs format.Version5.
+	// MinOpenDuration is the true time from the decision for which only its drop's cancellation can end the auction. It needs format.Version5.
 	MinOpenDuration time.Duration
 	// Setting is empty, or one for the player's shard to broadcast.
 	Setting []byte
