@@ -45,6 +45,14 @@ func (e *Engine) GetState(shard topology.ShardID) *economy.State {
 	return nil
 }
 
+// GetServedTerm returns worker.Progress.GetServedTerm of the local replica, or zero. An observer's OnApply may call it if the executor is the event loop.
+func (e *Engine) GetServedTerm(shard topology.ShardID) uint64 {
+	if index, exists := e.searchReplica(shard); exists {
+		return e.replicas[index].Worker.GetProgress().GetServedTerm()
+	}
+	return 0
+}
+
 // InspectShard calls inspect once, between two turns, with the local replica's state and the index of its
 // last entry. The state is for reading during the call, and is nil if there is no replica.
 func (e *Engine) InspectShard(shard topology.ShardID, inspect func(state *economy.State, appliedIndex uint64)) {

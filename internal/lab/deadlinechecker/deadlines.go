@@ -271,11 +271,13 @@ func (o *Observer) hasCancellation(listingID uint64) bool {
 	})
 }
 
-// hasRemovalInProgress reports whether a remove_listing that is not rejected may have been deferred at trueTime.
-func (o *Observer) hasRemovalInProgress(listingID uint64, trueTime hlc.Timestamp) bool {
-	return slices.ContainsFunc(o.writes, func(candidate *write) bool {
-		return candidate.request.GetRemoveListing().GetListingId() == listingID && candidate.invokedAt <= trueTime &&
-			(candidate.response == nil || candidate.isOK() && candidate.completedAt >= trueTime)
+// hasRemovalInProgress reports whether a remove_listing that is not rejected may have been deferred by previous, and still be in current.
+// Only format.Version5 defers one, and only for an auction that no player can end.
+func (o *Observer) hasRemovalInProgress(listing market.Listing, previous, current *entry) bool {
+	isDeferrable := previous.keepsShownClose && listing.IsAuction() && listing.Auction.BuyoutPrice == 0 && (listing.HighestBid > 0 || listing.DropID != 0)
+	return isDeferrable && slices.ContainsFunc(o.writes, func(candidate *write) bool {
+		return candidate.request.GetRemoveListing().GetListingId() == listing.ID && candidate.invokedAt <= previous.appliedAt &&
+			(candidate.response == nil || candidate.isOK() && candidate.completedAt >= current.appliedAt)
 	})
 }
 
@@ -298,7 +300,7 @@ func (o *Observer) checkClose(log *timeline, index int, before, after market.Lis
 	isRestricted := hasWinner(before) && isFrozen(before.HighestBidder) || before.DropID == 0 &&
 		(isFrozen(before.Seller) || slices.Contains(previous.soulbound, before.Asset) || slices.Contains(previous.soulbound, before.Currency))
 	expected, name := market.StateExpired, "close_unsold"
-	isRemoved := after.State == market.StateCancelled && o.hasRemovalInProgress(before.ID, current.appliedAt)
+	isRemoved := after.State == market.StateCancelled && o.hasRemovalInProgress(before, previous, current)
 	if isRemoved {
 		expected, name = market.StateCancelled, "close_removed"
 	} else if isRestricted {

@@ -1,7 +1,6 @@
 package deadlinechecker
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -79,8 +78,6 @@ func TestAuctionThatIsCreatedAndAdvancedInOneEntryHasAnExactDeadline(t *testing.
 		observer := NewObserver(nil)
 		observer.timelines[topology.NewShardID(0, 0)], observer.timelines[topology.NewShardID(1, 0)] = creatorLog, log
 		observer.checkListing(log, testListingID, 0)
-		if actual, _, _ := strings.Cut(strings.Join(observer.report.Violations, "\n"), ":"); actual != test.expectedViolation {
-			t.Errorf("%s: violations=%q, expected %q", name, observer.report.Violations, test.expectedViolation)
-		}
+		requireViolation(t, name, observer, test.expectedViolation)
 	}
 }

@@ -71,10 +71,10 @@ func (o *Observer) ExtendLayout(layout topology.Layout) {
 	o.layout = layout
 }
 
-// RecordEntry follows the first application of an entry, by any replica, at trueTime.
-func (o *Observer) RecordEntry(state *economy.State, output *economy.Output, trueTime hlc.Timestamp) {
+// RecordEntry follows the first application of an entry of the Raft term, by any replica, at trueTime.
+func (o *Observer) RecordEntry(state *economy.State, output *economy.Output, term uint64, trueTime hlc.Timestamp) {
 	log := o.timelines[state.GetShard()]
-	if log.appendEntry(state.GetView(), output, trueTime, o.frozenCandidates); log.joinedAt == 0 && o.layout[log.shard.Region()].IsAdded && !state.IsJoining() {
+	if log.appendEntry(state.GetView(), output, term, trueTime, o.frozenCandidates); log.joinedAt == 0 && o.layout[log.shard.Region()].IsAdded && !state.IsJoining() {
 		log.joinedAt = trueTime
 	}
 }

@@ -70,6 +70,8 @@ type entry struct {
 	drawCutoff, drawGraceEnd time.Duration
 	// elapsed is the open time since the previous entry, and openTime the sum of that. No deadline is due before graceEnd.
 	elapsed, openTime, cutoff, graceEnd time.Duration
+	// term is the Raft term. A change of it is a failover.
+	term uint64
 	// failoverEnd is the open time until which the last failover prolongs auctions.
 	failoverEnd time.Duration
 	// backlogStart is the cell time of the last entry that left no due timer, or zero if this entry left none.
@@ -112,16 +114,16 @@ type timeline struct {
 
 func (t *timeline) getLast() *entry { return &t.entries[len(t.entries)-1] }
 
-func (t *timeline) appendEntry(view economy.View, output *economy.Output, trueTime hlc.Timestamp, frozenCandidates []topology.PlayerID) {
+func (t *timeline) appendEntry(view economy.View, output *economy.Output, term uint64, trueTime hlc.Timestamp, frozenCandidates []topology.PlayerID) {
 	previous := t.getLast()
-	next := entry{appliedAt: trueTime, cellTime: view.Clock.Now, hasOpenTime: view.Version >= format.Version4, isGap: view.FollowsGap, refusesWrites: view.RefusesWrites, drops: readDrops(view)}
+	next := entry{term: term, appliedAt: trueTime, cellTime: view.Clock.Now, hasOpenTime: view.Version >= format.Version4, isGap: view.FollowsGap, refusesWrites: view.RefusesWrites, drops: readDrops(view)}
 	next.keepsShownClose, next.refusedBidTargets = view.Version >= format.Version5, slices.Clone(view.Listings.RefusedBidTargets)
 	next.replacedOpenings = slices.Clone(view.Drops.ListReplacedOpenings())
 	next.limitsGracePeriods = view.Version < format.Version5
 	if next.advanceOpenTime(previous); maps.Equal(next.drops, previous.drops) {
 		next.drops = previous.drops
 	}
-	if next.failoverEnd = previous.failoverEnd; view.FollowsFailover {
+	if next.failoverEnd = previous.failoverEnd; term != previous.term && previous.term != 0 && view.Version >= format.Version5 {
 		next.failoverEnd = next.openTime + bidRetryPeriod
 	}
 	if timer, exists := view.Timers.FindEarliest(0); exists && timer.Deadline <= next.cellTime {

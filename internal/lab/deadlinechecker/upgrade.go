@@ -44,9 +44,11 @@ func (o *Observer) checkUpgradedDeadline(log *timeline, life lifetime, timer *co
 		if !current.hasOpenTime {
 			earlierTime = max(0, current.cellTime.Sub(start))
 		} else if index > life.firstIndex {
-			isProlonged := !timer.isDraw && timer.changes[0].IsAuction() && current.openTime < current.failoverEnd
-			isDue := timer.advance(previous, current) && !isProlonged
-			if timer.applyReschedule(log, index); isDue && index < life.lastIndex && !current.mayDeferSettlement() && timer.accepted > timer.deadline+maxExtension+earlierTime {
+			isDue, maxDelay := timer.advance(previous, current), maxExtension+earlierTime
+			if !timer.isDraw && timer.changes[0].IsAuction() && current.openTime < current.failoverEnd {
+				maxDelay += maxGraceDuration
+			}
+			if timer.applyReschedule(log, index); isDue && index < life.lastIndex && !current.mayDeferSettlement() && timer.accepted > timer.deadline+maxDelay {
 				o.addViolation("long-auction", log, "%s is open after %v, with accepted_time=%v since the upgrade and duration=%v", life.name, current, timer.accepted, timer.duration)
 				return
 			}

@@ -13,7 +13,7 @@ func TestFixedSeeds(t *testing.T) {
 	t.Parallel()
 	// Ten seeds lack a rare event by chance after some changes of timing, so the next ten must then pass too.
 	const batchSeedCount, maxSeedCount = 10, 30
-	missingEvents := []string{"election", "snapshot_installed", "history_reused", "audit_under_load", "write_ok", "write_pending", "write_unknown", "read_answered", "gap", "close_sold", "close_after_grace_period", "close_of_draw", "control_unconfirmed", "item_update", "receipt_redeemed", "debt", "mail_accepted", "mail_returned", "player_moved", "key_repeated_after_move", "order_filled", "order_cancelled"}
+	missingEvents := []string{"election", "snapshot_installed", "history_reused", "audit_under_load", "write_ok", "write_pending", "write_unknown", "read_answered", "gap", "close_sold", "close_after_grace_period", "close_after_failover", "close_of_draw", "control_unconfirmed", "item_update", "receipt_redeemed", "debt", "mail_accepted", "mail_returned", "player_moved", "key_repeated_after_move", "order_filled", "order_cancelled"}
 	for firstSeed := uint64(1); firstSeed <= maxSeedCount && len(missingEvents) > 0; firstSeed += batchSeedCount {
 		summary := RunSeeds(t.Context(), firstSeed, batchSeedCount, runtime.GOMAXPROCS(0), func(result *Result) { t.Error(result.FormatFailures()) })
 		missingEvents = slices.DeleteFunc(missingEvents, func(event string) bool { return summary.EventCounts[event] > 0 })

@@ -57,7 +57,7 @@ func (c replicaComparer) OnApply(shard topology.ShardID, index uint64, output *e
 		digest += c.states[shard].GetHash()
 	}
 	if expected, isKnown := c.digests[entryID{shard, index}]; !isKnown && c.observer != nil {
-		c.observer.RecordEntry(c.states[shard], output, c.getWallTime())
+		c.observer.RecordEntry(c.states[shard], output, c.engine.GetServedTerm(shard), c.getWallTime())
 	} else if isKnown && digest != expected {
 		c.failRun("G1: shard=%s index=%d: node=%d computed digest=%x, but an earlier replica computed %x", shard, index, c.id, digest, expected)
 	}
