@@ -69,14 +69,34 @@ Without the marker, a cell that was down kept the previous location named for go
 | Pruning moves to another node while the first cell is down | It covers only one of the causes. Not built |
 | The record stays, and "obsolete" is derived from it | Chosen |
 
-A predecessor is obsolete if every shard that has no copy has a leader's checkpoint before the horizon. That is pruning's rule, which passes no copies. `status`, `archive show`, both restores and `enable` all use `isObsolete`,
-which takes its time from the latest checkpoint. A copy is part of the record, names the last timestamp that it has, and is recorded only if no object was lost.
+A predecessor is obsolete if every shard that has no copy has a leader's checkpoint before the horizon. That is pruning's rule, which passes no copies. `status`, `archive show`, both restores and `enable` all use `updateDependency`,
+which takes its time from the latest upload. A copy is part of the record, names the last timestamp that it has, and is recorded only if no object was lost.
 A command that can read the predecessor ignores a copy that a later segment there has outdated.
 
-Nodes cannot make that check, so after a cell has returned with the earlier file and been lost again, only `archive show` names the location. If it is unreadable then, a restore warns instead of refusing.
+Nodes cannot make that check, so after a cell has returned with the earlier file and been lost again, only `archive show` names the location. If it is unreadable then, a restore warns instead of refusing ([archive-2](bugs/archive-2-outage-hides-returned-cell.md)).
 Such uploads never counted as archived: `status` reported them as lag while the cell ran.
 
 The choice of the predecessors has one rule too: the authority's file and each copy with another key, one per location.
+
+## A model of the rule
+
+That rule lost writes after two changes (fixes18b-1), and revived a deleted location (fixes18b-3). Each earlier change had had a regression too, so a model came before the next.
+`TestRandomLocationSchedules` runs the real copy, pruning and restore code on three shards and four directories, with simulated leaders. Cells go down, return with any earlier file, and get the current one;
+the location and the retention change; the operator deletes what `archive show` does not name. After each step every shard's chain and the world's cut must be complete, with no refusal and no deleted location named.
+`-location-seed-count` sets the number of schedules.
+
+| Rule | Result |
+| --- | --- |
+| As it was | Four scripted schedules and 1 of 10 random ones failed |
+| The latest record of a location counts, a copy gives every predecessor a direct record, and `was_obsolete` is stored | The scripted ones passed, and this seemed complete. 23 of 600 random ones failed, 22 of them with an earlier cut or none |
+| Also: a copied shard's later end bounds the horizon, and the first shard's end gives the time | 6 of 700 failed |
+| Also: one outdated copy voids all of its record | 0 of 5,000 failed. Chosen |
+| Revert, and keep fixes15a-5 | Not needed |
+
+The wrong guess was that a copy concerns its own shard. It has the world's last cut, and a copied cell that runs again moves that cut to a time for which the other shards' logs may be only in a predecessor.
+With two copied cells, the cut moves to the end of the one that stayed down.
+
+The model has no outages, lost objects, keys, added regions or restored cells, and does not check `status`.
 
 ## Checked on real processes
 

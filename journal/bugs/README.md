@@ -750,3 +750,6 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes18b-2: during a move, nothing repaired the source's live state](fixes18b-2-move-prevents-state-repair.md)
 - [fixes18a-1: `bid_too_low` after a drop's auction has been read as cancelled](fixes18a-1-cancelled-drop-bid-too-low.md)
 - [fixes18a-2: a floor outlasts its auction if the bidder's timestamps are slow](fixes18a-2-floor-aged-by-slow-clock.md)
+- [archive-2: an outage of the previous location hides a returned cell's uploads (open)](archive-2-outage-hides-returned-cell.md)
+- [fixes18b-1: after two changes, `archive show` hid a location with a cell's only writes](fixes18b-1-second-change-hides-location.md)
+- [fixes18b-3: a longer retention made a deleted location needed again](fixes18b-3-longer-retention-revives-location.md)

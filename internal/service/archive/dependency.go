@@ -26,16 +26,31 @@ func (c shardCopies) hasShard(shard topology.ShardID) bool {
 	return slices.ContainsFunc(c, func(copied shardCopy) bool { return copied.Shard == shard })
 }
 
-// listCurrentCopies returns those of copies to whose shards the archive, a predecessor, has added no segment since.
-func (a *Archive) listCurrentCopies(ctx context.Context, copies shardCopies) (current shardCopies, err error) {
-	for _, copied := range copies {
-		if later, err := a.listSegments(ctx, copied.Shard, Position{Timestamp: copied.StoredThrough + 1}.String()); err != nil {
-			return nil, err
-		} else if len(later) == 0 {
-			current = append(current, copied)
+// removeOutdatedCopies removes all copies if the opened predecessor has, or may have, a later segment or checkpoint of a copied shard.
+// The world's last cut may then be at another shard's end, and need those objects.
+func (p *predecessor) removeOutdatedCopies(ctx context.Context) error {
+	for _, copied := range p.Copies {
+		for _, directory := range [...]string{logDirectory, checkpointDirectory} {
+			later, err := p.archive.store.List(ctx, p.archive.getShardPath(copied.Shard, directory), Position{Timestamp: copied.StoredThrough + 1}.String())
+			if err != nil || len(later) > 0 {
+				p.Copies, p.WasObsolete = nil, false
+				return err
+			}
 		}
 	}
-	return current, nil
+	return nil
+}
+
+// recordObsoletePredecessors sets WasObsolete in the records of the direct predecessors that are obsolete, because the operator may have deleted them.
+func (a *Archive) recordObsoletePredecessors(ctx context.Context) error {
+	predecessors, err := a.openPredecessors(ctx, predecessorTimeout)
+	for _, previous := range predecessors {
+		if previous.successor == a && previous.isObsolete && previous.Location != "" {
+			previous.WasObsolete = true
+			err = errors.Join(err, a.putRecord(ctx, previous.predecessorRecord, previous.replacedAt))
+		}
+	}
+	return err
 }
 
 // isNeededFrom reports whether a restore to horizon needs the predecessor for one of the shards with checkpoints.
@@ -45,17 +60,57 @@ func (p predecessor) isNeededFrom(horizon hlc.Timestamp, checkpoints [][]Positio
 	})
 }
 
-// isObsolete judges a direct predecessor by the checkpoints of those of shards that have no copy. It uses no clock, so nodes and commands agree.
-func (a *Archive) isObsolete(ctx context.Context, previous predecessor, shards []topology.ShardID) (bool, error) {
-	checkpoints, err := a.listAllCheckpoints(ctx, slices.DeleteFunc(slices.Clone(shards), previous.copies.hasShard))
-	if len(checkpoints) == 0 {
-		return false, err
+// updateDependency sets isObsolete from the successor's checkpoints of those of shards that have no copy. Otherwise it removes the copies
+// that their shards have run past in union, which has every location that the caller can read. It uses no clock, so nodes and commands agree.
+func (p *predecessor) updateDependency(ctx context.Context, union *Archive, shards []topology.ShardID) error {
+	if p.isObsolete = p.WasObsolete; p.isObsolete {
+		return nil
 	}
-	var now hlc.Timestamp
+	// The first shard's leader prunes by its own time, so its end is a lower bound of now.
+	watched := []topology.ShardID{shards[0]}
+	for _, copied := range p.Copies {
+		watched = append(watched, copied.Shard)
+	}
+	ends, endErr := union.FindStoredEnds(ctx, watched)
+	checkpoints, err := p.successor.listAllCheckpoints(ctx, slices.DeleteFunc(slices.Clone(shards), p.Copies.hasShard))
+	if err = errors.Join(endErr, err); err != nil {
+		return err
+	}
+	now := slices.Max(ends)
 	for _, positions := range checkpoints {
 		now = max(now, positions[len(positions)-1].Timestamp)
 	}
-	return !previous.isNeededFrom(a.getHorizon(checkpoints, now), checkpoints), nil
+	horizon := p.successor.getHorizon(checkpoints, now)
+	var unchanged shardCopies
+	for index, copied := range p.Copies {
+		if end := ends[index+1]; end > copied.StoredThrough {
+			// The world's last cut may be at end, and the copy lacks the other shards' states at that time.
+			horizon = min(horizon, end)
+		} else {
+			unchanged = append(unchanged, copied)
+		}
+	}
+	if p.isObsolete = len(checkpoints) > 0 && !p.isNeededFrom(horizon, checkpoints); !p.isObsolete {
+		p.Copies = unchanged
+	}
+	return nil
+}
+
+// markObsoletePredecessors applies updateDependency to opened, in which each successor precedes its predecessors. After an error one counts as needed.
+func (a *Archive) markObsoletePredecessors(ctx context.Context, opened []predecessor) {
+	view := *a
+	view.predecessors = opened
+	union, isObsolete := view.joinPredecessors(func(string) {}), map[*Archive]bool{}
+	for index := range opened {
+		previous := &opened[index]
+		// If the successor is obsolete through a copy, renewPredecessors has written a later record, which takes precedence over the successor's.
+		if previous.isObsolete = isObsolete[previous.successor]; !previous.isObsolete {
+			if world, err := previous.successor.LoadWorld(ctx); err == nil {
+				_ = previous.updateDependency(ctx, union, world.Regions.ListShards())
+			}
+		}
+		isObsolete[previous.archive] = previous.isObsolete
+	}
 }
 
 // deletePredecessors deletes the record of each predecessor that no time from horizon on needs. checkpoints has those of each shard.
@@ -73,14 +128,14 @@ func (a *Archive) deletePredecessors(ctx context.Context, checkpoints [][]Positi
 // ListPreviousLocations returns the locations of the predecessors that OpenForRestore has found, except the obsolete ones.
 func (a *Archive) ListPreviousLocations() (locations []string) {
 	for _, previous := range a.predecessors {
-		if previous.location != "" && !previous.isObsolete {
-			locations = append(locations, previous.location)
+		if previous.Location != "" && !previous.isObsolete {
+			locations = append(locations, previous.Location)
 		}
 	}
 	return locations
 }
 
-// predecessorCheck is the last result of isObsolete for one record.
+// predecessorCheck is the last result of updateDependency for one record.
 type predecessorCheck struct {
 	isObsolete bool
 	checkedAt  hlc.Timestamp
@@ -100,13 +155,14 @@ func (u *Uploader) updatePreviousLocations(ctx context.Context) error {
 			return err
 		}
 		check := u.predecessorChecks[previous.recordName]
+		check.isObsolete = check.isObsolete || record.WasObsolete
 		// A check lists every shard, so it runs only if its result may have changed.
 		if !check.isObsolete && now.Sub(previous.replacedAt) > time.Duration(settings.RetentionSeconds)*time.Second && now.Sub(check.checkedAt).Abs() >= settings.getCheckpointInterval() {
-			previous.copies, check.checkedAt = record.Copies, now
-			check.isObsolete, err = u.archive.isObsolete(ctx, previous, u.node.GetWorld().Regions.ListShards())
-			if err != nil {
+			previous.predecessorRecord, check.checkedAt = record, now
+			if err := previous.updateDependency(ctx, u.archive, u.node.GetWorld().Regions.ListShards()); err != nil {
 				u.recordError(err)
 			}
+			check.isObsolete = previous.isObsolete
 		}
 		if checks[previous.recordName] = check; !check.isObsolete && !record.HasLocationOf(settings) {
 			locations = append(locations, record.Location)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,10 +28,11 @@ type predecessor struct {
 	// recordName is that of the object with its settings, and replacedAt the time of the change by the operator's clock, or the end of a later copy.
 	recordName string
 	replacedAt hlc.Timestamp
-	// location is empty if the record is unreadable.
-	location string
-	copies   shardCopies
-	// isObsolete is set by openPredecessors.
+	// successor is the archive that has the record.
+	successor *Archive
+	// predecessorRecord is empty if the record is unreadable.
+	predecessorRecord
+	// isObsolete is set by updateDependency.
 	isObsolete bool
 	// archive is nil if err is not.
 	archive *Archive
@@ -41,6 +43,8 @@ type predecessor struct {
 type predecessorRecord struct {
 	Settings
 	Copies shardCopies `toml:"copies,omitempty"`
+	// WasObsolete keeps the predecessor obsolete, whatever the retention and the checkpoints, until one of Copies is outdated.
+	WasObsolete bool `toml:"was_obsolete,omitempty"`
 }
 
 // PutPredecessor records that the archive replaces previous at replacedAt, unless that has the same location or none.
@@ -68,7 +72,7 @@ func (a *Archive) listPredecessors(ctx context.Context) (listed []predecessor, e
 	names, err := a.store.List(ctx, a.getWorldPath(predecessorDirectory), "")
 	for _, name := range slices.Backward(names) {
 		if replacedAt, err := strconv.ParseInt(name, 10, 64); err == nil {
-			listed = append(listed, predecessor{recordName: a.getWorldPath(predecessorDirectory, name), replacedAt: hlc.Timestamp(replacedAt)})
+			listed = append(listed, predecessor{recordName: a.getWorldPath(predecessorDirectory, name), replacedAt: hlc.Timestamp(replacedAt), successor: a})
 		}
 	}
 	return listed, err
@@ -82,40 +86,36 @@ func (a *Archive) loadRecord(ctx context.Context, previous predecessor) (record 
 	return record, err
 }
 
-// openPredecessors returns each direct or indirect predecessor once, except those whose location ID is in visitedIDs. It passes timeout to openReachable.
-func (a *Archive) openPredecessors(ctx context.Context, visitedIDs map[string]bool, timeout time.Duration) (opened []predecessor, err error) {
-	visitedIDs[a.settings.getLocationID()] = true
-	listed, err := a.listPredecessors(ctx)
+// openPredecessors returns each direct or indirect predecessor once, as its latest record describes it. It passes timeout to openReachable.
+func (a *Archive) openPredecessors(ctx context.Context, timeout time.Duration) (opened []predecessor, err error) {
+	pending, err := a.listPredecessors(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, previous := range listed {
+	visitedIDs := map[string]bool{a.settings.getLocationID(): true}
+	for len(pending) > 0 {
+		slices.SortStableFunc(pending, func(first, second predecessor) int { return cmp.Compare(second.replacedAt, first.replacedAt) })
+		previous := pending[0]
+		pending = pending[1:]
 		var indirect []predecessor
-		record, err := a.loadRecord(ctx, previous)
-		settings := record.Settings
-		if previous.location, previous.copies = settings.Location, record.Copies; err == nil && visitedIDs[settings.getLocationID()] {
+		previous.predecessorRecord, err = previous.successor.loadRecord(ctx, previous)
+		if err == nil && visitedIDs[previous.getLocationID()] {
 			continue
 		} else if err == nil {
-			visitedIDs[settings.getLocationID()] = true
-			if previous.archive, err = openReachable(ctx, settings, timeout); err == nil {
-				previous.copies, err = previous.archive.listCurrentCopies(ctx, previous.copies)
+			visitedIDs[previous.getLocationID()] = true
+			if previous.archive, err = openReachable(ctx, previous.Settings, timeout); err == nil {
+				err = previous.removeOutdatedCopies(ctx)
 			}
 			if err == nil {
-				indirect, err = previous.archive.openPredecessors(ctx, visitedIDs, timeout)
+				indirect, err = previous.archive.listPredecessors(ctx)
 			}
 		}
 		if err != nil {
-			previous.archive, previous.err = nil, fmt.Errorf("cannot read location=%q, which the archive had until %s: %w", settings.Location, FormatTime(previous.replacedAt), err)
+			previous.archive, previous.err = nil, fmt.Errorf("cannot read location=%q, which the archive had until %s: %w", previous.Location, FormatTime(previous.replacedAt), err)
 		}
-		// After an error the predecessor counts as needed.
-		if world, err := a.LoadWorld(ctx); err == nil {
-			previous.isObsolete, _ = a.isObsolete(ctx, previous, world.Regions.ListShards())
-		}
-		for index := range indirect {
-			indirect[index].isObsolete = indirect[index].isObsolete || previous.isObsolete
-		}
-		opened = append(append(opened, previous), indirect...)
+		opened, pending = append(opened, previous), append(pending, indirect...)
 	}
+	a.markObsoletePredecessors(ctx, opened)
 	return opened, ctx.Err()
 }
 
@@ -138,10 +138,10 @@ func OpenForRestore(ctx context.Context, path string, warn func(message string))
 	if err != nil {
 		return nil, err
 	}
-	opened.predecessors, err = opened.openPredecessors(ctx, map[string]bool{}, predecessorTimeout)
+	opened.predecessors, err = opened.openPredecessors(ctx, predecessorTimeout)
 	// A predecessor may be gone, so only one that the latest state needs is worth the whole retryTimeout.
 	if slices.ContainsFunc(opened.predecessors, func(previous predecessor) bool { return objectstore.IsTransient(previous.err) }) && opened.lacksCheckpoint(ctx) {
-		opened.predecessors, err = opened.openPredecessors(ctx, map[string]bool{}, retryTimeout-predecessorTimeout)
+		opened.predecessors, err = opened.openPredecessors(ctx, retryTimeout-predecessorTimeout)
 	}
 	if err != nil {
 		return nil, err

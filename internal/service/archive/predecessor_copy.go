@@ -30,7 +30,7 @@ func CopyDependencies(ctx context.Context, settingsPath string, reportProgress f
 	if err != nil {
 		return err
 	}
-	if current.predecessors, err = current.openPredecessors(ctx, map[string]bool{}, predecessorTimeout); err != nil || len(current.predecessors) == 0 {
+	if current.predecessors, err = current.openPredecessors(ctx, predecessorTimeout); err != nil || len(current.predecessors) == 0 {
 		return err
 	}
 	world, err := current.LoadWorld(ctx)
@@ -100,7 +100,7 @@ func (a *Archive) listStalledShards(ctx context.Context, shards []topology.Shard
 // hasCopies reports whether each predecessor is obsolete, or has a current copy of all of shards.
 func (a *Archive) hasCopies(shards []topology.ShardID) bool {
 	return !slices.ContainsFunc(a.predecessors, func(previous predecessor) bool {
-		return !previous.isObsolete && slices.ContainsFunc(shards, func(shard topology.ShardID) bool { return !previous.copies.hasShard(shard) })
+		return !previous.isObsolete && slices.ContainsFunc(shards, func(shard topology.ShardID) bool { return !previous.Copies.hasShard(shard) })
 	})
 }
 
@@ -126,7 +126,8 @@ func (a *Archive) copyLastCut(ctx context.Context, layout topology.Layout, stall
 	return errors.Join(err, a.renewPredecessors(ctx, layout.ListShards(), copies))
 }
 
-// renewPredecessors records the predecessors that are not obsolete, which must be readable, as replaced after every stored object, and with copies.
+// renewPredecessors gives every predecessor a direct record, so that none depends on another's location, as replaced after every stored object.
+// The obsolete ones keep their own copies. The others, which must be readable, get copies.
 // Pruning then takes no copied checkpoint for a leader's, and the scrub reports no gap that begins at the end of a copy.
 func (a *Archive) renewPredecessors(ctx context.Context, shards []topology.ShardID, copies shardCopies) error {
 	ends, err := a.FindStoredEnds(ctx, shards)
@@ -141,9 +142,13 @@ func (a *Archive) renewPredecessors(ctx context.Context, shards []topology.Shard
 	for index, previous := range a.predecessors {
 		// Each record needs its own name, which no earlier renewal has used.
 		replacedAt := lastTime + hlc.Timestamp(len(a.predecessors)-index)
-		if previous.isObsolete || previous.archive.settings.HasLocationOf(a.settings) {
+		record := previous.predecessorRecord
+		if record.WasObsolete = previous.isObsolete; !previous.isObsolete {
+			record.Copies = copies
+		}
+		if record.Location == "" || record.HasLocationOf(a.settings) {
 			continue
-		} else if err := a.putRecord(ctx, predecessorRecord{previous.archive.settings, copies}, replacedAt); err != nil {
+		} else if err := a.putRecord(ctx, record, replacedAt); err != nil {
 			return err
 		} else if err := a.store.Delete(ctx, []string{previous.recordName}); err != nil {
 			return err

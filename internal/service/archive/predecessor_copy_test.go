@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/economytest"
 )
@@ -17,11 +19,16 @@ type movedWorld struct {
 	previous, current *Archive
 }
 
-func newMovedWorld(t *testing.T, beforeCopy func(*testReplica)) (w movedWorld, copyErr error) {
-	r, _ := newArchivedReplica(t)
+func buildTestWorld(t *testing.T, shardCount int) *topology.World {
 	world, err := topology.BuildWorld([]topology.RegionSpecification{{Name: "europe", Machines: []topology.Machine{{Host: "a"}, {Host: "b"}, {Host: "c"}}}})
 	economytest.RequireNoError(t, err)
-	world.Regions[0].ShardCount, world.Cells[0].Shards = 2, world.Cells[0].Shards[:2]
+	world.Regions[0].ShardCount, world.Cells[0].Shards = shardCount, world.Cells[0].Shards[:shardCount]
+	return world
+}
+
+func newMovedWorld(t *testing.T, beforeCopy func(*testReplica)) (w movedWorld, copyErr error) {
+	r, _ := newArchivedReplica(t)
+	world := buildTestWorld(t, 2)
 	r.world, w = world, movedWorld{testReplica: r, previous: r.archive}
 	w.putSecondCheckpoint(w.previous)
 	beforeCopy(r)
@@ -95,4 +102,20 @@ func TestUploadToThePreviousLocationOutdatesACopy(t *testing.T) {
 	economytest.RequireEqual(t, "locations", w.describeLocations(), "status=0 show=1")
 	economytest.RequireEqual(t, "has_copies", w.archive.hasCopies(testShards), false)
 	w.checkRestore(lostAt)
+}
+
+func TestRestoreRefusesWithoutTheLocationOfAReturnedCell(t *testing.T) {
+	w, err := newMovedWorld(t, func(*testReplica) {})
+	economytest.RequireNoError(t, err)
+	archivedCount, copiedThrough := len(w.log), w.now
+	w.applyMints(2)
+	economytest.RequireNoError(t, w.previous.putEntries(t.Context(), testShards[0], w.log[archivedCount-1:]))
+	w.runSecondShard(3)
+	economytest.RequireNoError(t, os.Rename(w.previous.settings.Location, filepath.Join(t.TempDir(), "unmounted")))
+	economytest.RequireEqual(t, "warning_count", w.openForRestore(w.current.settings), 1)
+	var failure error
+	if err := w.archive.CheckLatest(t.Context(), copiedThrough); !errors.Is(err, ErrNotLatest) {
+		failure = errors.Join(errors.New("CheckLatest returned no ErrNotLatest"), err)
+	}
+	expectedfailure.Require(t, "archive-2", failure)
 }

@@ -63,10 +63,13 @@ func (a *Archive) RetirePrevious(ctx context.Context, previous Settings) error {
 	if err == nil {
 		err = retired.Retire(ctx, a.settings)
 	}
+	if err == nil && previous.RetentionSeconds < a.settings.RetentionSeconds {
+		err = retired.recordObsoletePredecessors(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	predecessors, err := a.openPredecessors(ctx, map[string]bool{}, predecessorTimeout)
+	predecessors, err := a.openPredecessors(ctx, predecessorTimeout)
 	for _, earlier := range predecessors {
 		if earlier.err == nil {
 			earlier.err = earlier.archive.Retire(ctx, a.settings)
