@@ -15,7 +15,7 @@ const (
 
 // retryBudget is a token bucket for the retries that would add to an overload:
 // those after an attempt timeout or an overloaded refusal. Retries after the
-// failure of a node or a link do not need it. An outageLimiter has one of its own.
+// failure of a node or a link do not need it.
 type retryBudget struct {
 	mutex sync.Mutex
 	// spentCount is the number of tokens that the bucket lacks.

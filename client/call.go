@@ -125,9 +125,6 @@ type callState struct {
 	isDelayed, isBulk, hasDefaultTimeout bool
 	// isUnavailable is true if the latest refusal was not for lack of capacity.
 	isUnavailable, setsBulk bool
-	// outage is set from a refusal that shows an outage until an attempt reaches the shard. It has skipped skippedCount retries.
-	outage       *outageLimiter
-	skippedCount int
 	// epoch is set if the class's jobDetector counts the call.
 	epoch *submissionEpoch
 	// counter, if set, has counted the call in counterEpoch.

@@ -23,8 +23,6 @@ type classState struct {
 	backlog     backlog
 	retryBudget retryBudget
 	promotions  promotionSchedule
-	// The two kinds of outage are apart, so that a long cut does not use up the probes for a cell.
-	cellOutages, regionOutages outageLimiter
 	// retryQueueLength counts the calls that wait to retry an overloaded refusal. With the default
 	// limit, jobRetryQueueLength counts those of jobs instead, so that they push no other call into the backlog.
 	retryQueueLength, jobRetryQueueLength atomic.Int64

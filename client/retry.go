@@ -128,7 +128,6 @@ func (c *Client) finishAttempt(call *Call, source *stream, now time.Duration) {
 	var delay time.Duration
 	call.avoidedNode, call.holdsRetryToken = nil, false
 	call.recordOutcome()
-	call.recordOutageResult(outcome, detail.GetCode(), now)
 	switch outcome {
 	case sunreachv1.Outcome_OUTCOME_OK, sunreachv1.Outcome_OUTCOME_REJECTED:
 	case sunreachv1.Outcome_OUTCOME_ERROR:
@@ -142,11 +141,15 @@ func (c *Client) finishAttempt(call *Call, source *stream, now time.Duration) {
 	case sunreachv1.Outcome_OUTCOME_PENDING:
 		isRetryable, delay = call.waitsForPending, max(0, getBackoff(call.AttemptCount)-duration)
 	case sunreachv1.Outcome_OUTCOME_REFUSED:
+		backoff := getBackoff(call.AttemptCount)
 		call.isUnavailable = detail.GetCode() != codeOverloaded
-		if detail.GetCode() == codeUnavailable {
+		switch detail.GetCode() {
+		case codeUnavailable:
 			call.avoidedNode = source.node
+		case codeRegionUnreachable:
+			backoff = min(time.Duration(call.AttemptCount)*unreachableBackoffStep, maxUnreachableBackoff)
 		}
-		isRetryable, delay = true, getRefusalDelay(detail, call.AttemptCount+call.skippedCount)
+		isRetryable, delay = true, addJitter(max(getRetryAfter(detail), backoff))
 	default:
 		call.avoidedNode, isRetryable = source.node, true
 		if duration >= call.attemptTimeout {
@@ -159,29 +162,14 @@ func (c *Client) finishAttempt(call *Call, source *stream, now time.Duration) {
 	if call.avoidedNode != nil {
 		delay = c.routes.Load().reviseRetryDelay(call, detail, delay, now)
 	}
-	outage := c.classes[call.class].findOutageLimiter(call, detail)
-	if outage != nil {
-		call.outage = outage
-	}
 	switch {
 	case !isRetryable || !call.hasAttemptsLeft():
 		c.completeCall(call)
 	case detail.GetCode() == codeOverloaded:
 		c.scheduleBudgetedAttempt(call, now, delay)
-	case outage != nil && delay >= getRetryAfter(detail): // A sooner retry goes to the shard's own cell.
-		c.scheduleOutageAttempt(call, now, delay)
 	default:
 		c.scheduleAttempt(call, now, delay)
 	}
-}
-
-// getRefusalDelay returns the delay before the retry with the given number, which starts at 1.
-func getRefusalDelay(detail *sunreachv1.Error, retryNumber int) time.Duration {
-	backoff := getBackoff(retryNumber)
-	if detail.GetCode() == codeRegionUnreachable {
-		backoff = min(time.Duration(retryNumber)*unreachableBackoffStep, maxUnreachableBackoff)
-	}
-	return addJitter(max(getRetryAfter(detail), backoff))
 }
 
 // addJitter spreads the retries of requests that failed together.

@@ -753,3 +753,5 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [archive-2: an outage of the previous location hides a returned cell's uploads (open)](archive-2-outage-hides-returned-cell.md)
 - [fixes18b-1: after two changes, `archive show` hid a location with a cell's only writes](fixes18b-1-second-change-hides-location.md)
 - [fixes18b-3: a longer retention made a deleted location needed again](fixes18b-3-longer-retention-revives-location.md)
+- [fixes18d-1: calls for a recovered region lost their retries to another's outage](fixes18d-1-skipped-retries-fail-calls.md)
+- [fixes18d-2: a restart of TypeScript's backlog counted as progress](fixes18d-2-backlog-restart-counts-as-progress.md)

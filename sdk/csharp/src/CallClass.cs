@@ -16,8 +16,6 @@ namespace Sunreach
     {
         /// <summary>Counts the calls that wait to retry after "overloaded".</summary>
         internal int RetryQueueLength;
-        // The two kinds of outage are apart, so that a long cut does not use up the probes for a cell.
-        private readonly OutageLimiter _cellOutages = new OutageLimiter(), _regionOutages = new OutageLimiter();
 
         // The classes of reads divide 8,192 calls: the process must parse all their responses within one timeout.
         internal ClassState(CallClass callClass, CancellationToken lifetime) =>
@@ -25,9 +23,5 @@ namespace Sunreach
 
         internal Backlog Backlog { get; }
         internal RetryBudget Budget { get; } = new RetryBudget();
-
-        /// <summary>Returns null unless result shows an outage. A watch is exempt, because it would be a slow probe.</summary>
-        internal OutageLimiter? FindOutageLimiter(Call call, AttemptResult result) =>
-            call.IsWatch ? null : result.IsNoRouteRefusal ? _cellOutages : result.Code == "region_unreachable" ? _regionOutages : null;
     }
 }

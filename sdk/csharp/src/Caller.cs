@@ -100,10 +100,6 @@ namespace Sunreach
             private List<int>? _refusingIndexes;
             // Once an attempt of a write may have taken effect, only a final result replaces this.
             private Outcome? _uncertainOutcome;
-            // Is set from a refusal that shows an outage until an attempt reaches the shard.
-            private OutageLimiter? _outage;
-            // Counts the retries that have been due, whether they were sent or skipped.
-            private int _retryCount;
 
             internal Execution(Caller caller, Call call, Backlog.Admission admission, CancellationTokenSource timer) =>
                 (_caller, _call, _admission, _timer, _lifetime, _cancellationToken) = (caller, call, admission, timer, timer.Token, admission.CancellationToken);
@@ -118,14 +114,12 @@ namespace Sunreach
                 var mayRefreshToken = _caller.Transport.Options.TokenProvider != null;
                 for (var attemptCount = 1; !_lifetime.IsCancellationRequested; attemptCount++)
                 {
-                    var (endpointIndex, attemptedAt) = (_detourIndex ?? _caller.Transport.Endpoints.GetIndex(), Timing.Now);
+                    var endpointIndex = _detourIndex ?? _caller.Transport.Endpoints.GetIndex();
                     var latest = await RunAttemptAsync(endpointIndex).ConfigureAwait(false);
                     // The answer to the previous attempt says more than one that has ended unsent.
                     if (attemptCount > 1 && latest.Outcome == Outcome.Refused && latest.Body == null && _lifetime.IsCancellationRequested) break;
                     result = latest;
                     var startsDetour = UpdateDetour(endpointIndex, result);
-                    _outage = _outage?.RecordResult(result) == true ? null : ClassState.FindOutageLimiter(_call, result) ?? _outage;
-                    _retryCount++;
                     if (result.Body != null) ClassState.Budget.RecordAnswer(result.Code == "overloaded", _holdsToken);
                     _holdsToken = false;
                     if (result.IsFinal) return result;
@@ -138,7 +132,7 @@ namespace Sunreach
                         _ => result.Code != "quota_exceeded", // A quota outlasts a call's timeout.
                     };
                     mayRefreshToken &= result.Outcome != Outcome.Error;
-                    if (!isRetryable || !await (startsDetour ? TrySleepAsync(1) : WaitForRetryAsync(result, attemptedAt)).ConfigureAwait(false)) break;
+                    if (!isRetryable || !await (startsDetour ? TrySleepAsync(1) : WaitForRetryAsync(result, attemptCount)).ConfigureAwait(false)) break;
                     _call = firstCall.CreateRetry(Timing.Now - startedAt);
                 }
                 return _lateResult.Task.IsCompleted ? _lateResult.Task.Result : result;
@@ -205,32 +199,16 @@ namespace Sunreach
                 return result;
             }
 
-            private static double GetRetryDelayMs(AttemptResult result, int retryNumber)
+            /// <summary>Returns false if the call ends before its retry may start.</summary>
+            private async Task<bool> WaitForRetryAsync(AttemptResult result, int attemptCount)
             {
                 var backoffMs = result.Code == "region_unreachable"
-                    ? Math.Min(retryNumber * UnreachableBackoffStepMs, MaxUnreachableBackoffMs)
-                    : Math.Min(MinBackoffMs * Math.Pow(2, retryNumber - 1), MaxBackoffMs);
-                return Math.Max(result.Detail?.RetryAfterMs ?? 0, backoffMs);
-            }
-
-            /// <summary>Returns false if the call ends before outage admits a retry. Those are due at the same times as without a limit.</summary>
-            private async Task<bool> WaitForOutageRetryAsync(OutageLimiter outage, AttemptResult result, TimeSpan attemptedAt)
-            {
-                // The call must not push those for running cells into the backlog. Bulk work stays counted, which paces its job.
-                if (!_admission.IsBulk) _admission.ReleaseSlot();
-                for (var delay = Timing.AddJitter(GetRetryDelayMs(result, _retryCount)); await TrySleepAsync(delay).ConfigureAwait(false); _retryCount++)
-                {
-                    delay = Timing.AddJitter(GetRetryDelayMs(result, _retryCount + 1));
-                    if (outage.AdmitRetry(attemptedAt, _admission.Deadline, delay)) return true;
-                }
-                return false;
-            }
-
-            /// <summary>Returns false if the call ends before its retry may start.</summary>
-            private async Task<bool> WaitForRetryAsync(AttemptResult result, TimeSpan attemptedAt)
-            {
-                if (ClassState.FindOutageLimiter(_call, result) is { } outage) return await WaitForOutageRetryAsync(outage, result, attemptedAt).ConfigureAwait(false);
-                var delayMs = GetRetryDelayMs(result, _retryCount);
+                    ? Math.Min(attemptCount * UnreachableBackoffStepMs, MaxUnreachableBackoffMs)
+                    : Math.Min(MinBackoffMs * Math.Pow(2, attemptCount - 1), MaxBackoffMs);
+                var delayMs = Math.Max(result.Detail?.RetryAfterMs ?? 0, backoffMs);
+                // A call that waits for the end of an outage must not push those for running cells into the backlog.
+                // Bulk work stays counted, which paces its job.
+                if (!_admission.IsBulk && (result.IsNoRouteRefusal || result.Code == "region_unreachable")) _admission.ReleaseSlot();
                 if (result.Code != "overloaded") return await TrySleepAsync(delayMs).ConfigureAwait(false);
                 if (Volatile.Read(ref ClassState.RetryQueueLength) >= MaxRetryQueueLength) return await WaitInBacklogAsync().ConfigureAwait(false);
                 Interlocked.Increment(ref ClassState.RetryQueueLength);

@@ -160,6 +160,28 @@ internal static class BacklogTests
         }
     }
 
+    public static void CallsOfAClosedLoopOutlastTheDefaultTimeoutWhileOthersOfThemSucceed()
+    {
+        // The clock cannot be mocked, so each call starts with an expired deadline, which only a result can extend.
+        const int outstandingCount = 2000, resultIntervalMs = 10;
+        var backlog = new Backlog(CancellationToken.None);
+        Backlog.Admission SubmitRefusedCall(int elapsedMs)
+        {
+            var admission = SubmitExpiredCall(backlog, elapsedMs);
+            admission.MarkDelayed();
+            return admission;
+        }
+        var outstanding = new Queue<Backlog.Admission>(Enumerable.Range(0, outstandingCount).Select(_ => SubmitRefusedCall(0)));
+        for (var index = 1; index <= 3 * outstandingCount; index++)
+        {
+            var finishedAt = Timing.Now;
+            backlog.FinishCall(outstanding.Dequeue(), hasResult: true);
+            outstanding.Enqueue(SubmitRefusedCall(index * resultIntervalMs));
+            backlog.ExtendDeadline(outstanding.Peek());
+            ExpectEqual(outstanding.Peek().Deadline >= finishedAt + TimeSpan.FromSeconds(10), true);
+        }
+    }
+
     public static async Task RefusedCallBeyondTheRetryQueueJoinsTheBacklog()
     {
         var nodes = new MockNodes("""{"outcome":"OUTCOME_REFUSED","error":{"code":"overloaded"}}""", Success);

@@ -91,6 +91,8 @@ function isJob(admission: Admission): boolean {
 
 interface Waiter {
   admission: Admission;
+  /** Is false for a refused call that returns to the backlog. */
+  isNew: boolean;
   resolve: (isStarted: boolean) => void;
 }
 
@@ -102,7 +104,7 @@ export class Backlog {
   #headIndex = 0;
   #timer: ReturnType<typeof setInterval> | undefined;
   #pollCount = 0;
-  /** When a job's delayed call last got a result, or the backlog was first polled, which a busy event loop delays. */
+  /** When a job's delayed call last got a result. */
   #progressedAt = -Infinity;
   /** When a read that was not delayed and has taken MIN_SLOW_READ_DURATION_MS last got a result. */
   #slowReadAt = -Infinity;
@@ -128,10 +130,11 @@ export class Backlog {
 
   /** Returns false if the call ends first. */
   waitForStart(admission: Admission): Promise<boolean> {
+    const isNew = !admission.isDelayed;
     admission.isBulk = true;
     markDelayed(admission);
     this.#timer ??= setInterval(() => this.#poll(), POLL_INTERVAL_MS);
-    return new Promise((resolve) => this.#waiters.push({ admission, resolve }));
+    return new Promise((resolve) => this.#waiters.push({ admission, isNew, resolve }));
   }
 
   /** Returns false if the call ends before it has a permit. One that waits is delayed, like a call in the backlog. */
@@ -215,7 +218,12 @@ export class Backlog {
   #poll(): void {
     const now = performance.now();
     if (this.#pollCount++ === 0) {
-      this.#progressedAt = now;
+      // A busy event loop delays the first poll, before which these calls could not start.
+      for (const waiter of this.#waiters) {
+        if (waiter?.isNew) {
+          restartDefaultTimeout(waiter.admission, now);
+        }
+      }
     }
     this.#live.countPoll();
     this.#bulk.countPoll();

@@ -1,7 +1,6 @@
 import { Backlog } from "./backlog.js";
-import { OutageLimiter } from "./outage-limiter.js";
 import { RetryBudget } from "./retry-budget.js";
-import { type AttemptResult, type HttpCall, isNoRouteRefusal } from "./transport.js";
+import type { HttpCall } from "./transport.js";
 
 const SCAN_QUERIES = ["list_ledger_entries", "get_item_history", "get_leaderboard", "get_price_history"];
 
@@ -17,23 +16,9 @@ export class ClassState {
   readonly budget = new RetryBudget();
   /** Counts the calls that wait to retry after `overloaded`. */
   retryQueueLength = 0;
-  /** The two kinds of outage are apart, so that a long cut does not use up the probes for a cell. */
-  readonly #cellOutages = new OutageLimiter();
-  readonly #regionOutages = new OutageLimiter();
 
   constructor(callClass: CallClass) {
     this.backlog = new Backlog(MAX_LIVE_COUNTS[callClass]);
-  }
-
-  /** Returns undefined unless result shows an outage. A watch is exempt, because it would be a slow probe. */
-  findOutageLimiter(call: HttpCall, result: AttemptResult): OutageLimiter | undefined {
-    if (call.buildWatchRetry) {
-      return undefined;
-    }
-    if (isNoRouteRefusal(result)) {
-      return this.#cellOutages;
-    }
-    return result.detail?.code === "region_unreachable" ? this.#regionOutages : undefined;
   }
 }
 

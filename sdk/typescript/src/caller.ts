@@ -5,10 +5,16 @@ import { type CallClass, ClassState, classifyCall } from "./call-class.js";
 import { DetourSelector } from "./detour-selector.js";
 import { SunreachError } from "./error.js";
 import { type Error as ErrorDetail, ErrorSchema, Outcome } from "./generated/sunreach/v1/common_pb.js";
-import type { OutageLimiter } from "./outage-limiter.js";
 import { Semaphore } from "./semaphore.js";
 import { setSilenceInterval, sleep, watchAbort } from "./timing.js";
-import { type AttemptResult, describeFailure, type HttpCall, needsDetour, type Transport } from "./transport.js";
+import {
+  type AttemptResult,
+  describeFailure,
+  type HttpCall,
+  isNoRouteRefusal,
+  needsDetour,
+  type Transport,
+} from "./transport.js";
 
 const MIN_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 80;
@@ -39,10 +45,6 @@ interface Execution {
   holdsToken?: boolean;
   /** The index of the endpoint that gets the next attempt instead of the selected one. */
   detourIndex?: number | undefined;
-  /** Is set from a refusal that shows an outage until an attempt reaches the shard. */
-  outage?: OutageLimiter | undefined;
-  /** Counts the retries that have been due, whether they were sent or skipped. */
-  retryCount: number;
 }
 
 /** Retries calls by the rules of the outcomes. */
@@ -60,6 +62,10 @@ export class Caller {
 
   constructor(readonly transport: Transport) {
     this.#detours = new DetourSelector(transport.endpoints);
+  }
+
+  getClassState(callClass: CallClass): ClassState {
+    return this.#classes[callClass];
   }
 
   #getBatcher({ call, admission, detourIndex }: Execution): Batcher {
@@ -91,7 +97,7 @@ export class Caller {
       isPlainRead: call.element !== undefined && !call.key && !call.waitMs,
       isDelayed: false,
     };
-    const classState = this.#classes[classifyCall(call)];
+    const classState = this.getClassState(classifyCall(call));
     // A watch waits without load.
     if (call.element === undefined || call.buildWatchRetry || classState.backlog.tryStart(admission)) {
       if (admission.defaultTimeoutMs !== undefined) {
@@ -117,7 +123,7 @@ export class Caller {
   }
 
   async #runCall(
-    { call, admission, classState }: Omit<Execution, "lateResults" | "timeoutCount" | "retryCount">,
+    { call, admission, classState }: Omit<Execution, "lateResults" | "timeoutCount">,
     observeToken: (token: string) => void,
   ): Promise<JsonValue> {
     const completion = new AbortController();
@@ -127,7 +133,6 @@ export class Caller {
       classState,
       lateResults: [],
       timeoutCount: 0,
-      retryCount: 0,
     };
     const stopWatching = watchAbort(call.signal, () => completion.abort(call.signal?.reason));
     let holdsPermit = false;
@@ -159,8 +164,7 @@ export class Caller {
     let mayRefreshToken = this.transport.refreshesToken;
     let previousResult: AttemptResult | undefined;
     let refusingIndexes: number[] = [];
-    for (;;) {
-      const attemptedAt = performance.now();
+    for (let attemptCount = 1; ; attemptCount++) {
       const endpointIndex = execution.detourIndex ?? this.transport.endpoints.getIndex();
       let result = await this.#runAttempt(execution, endpointIndex);
       // The answer to the previous attempt says more than one that has ended unsent.
@@ -169,8 +173,6 @@ export class Caller {
       if (execution.detourIndex !== undefined && !this.#detours.recordResult(endpointIndex, result)) {
         execution.detourIndex = undefined;
       }
-      const outage = classState.findOutageLimiter(call, result);
-      execution.outage = execution.outage?.recordResult(result) ? undefined : (outage ?? execution.outage);
       const { outcome, detail, body } = result;
       const isOverloaded = detail?.code === "overloaded";
       if (body || isOverloaded) {
@@ -200,16 +202,23 @@ export class Caller {
         [isRetryable, mayRefreshToken] = [true, false];
       }
       execution.holdsToken = false;
-      let delayMs = getRetryDelayMs(++execution.retryCount, detail);
+      let delayMs = Math.max(detail?.retryAfterMs ?? 0, getBackoffMs(attemptCount, detail?.code));
       if (needsDetour(call, result)) {
         refusingIndexes.push(endpointIndex);
         execution.detourIndex = this.#detours.selectDetour(refusingIndexes);
         [delayMs, refusingIndexes] = execution.detourIndex === undefined ? [delayMs, []] : [0, refusingIndexes];
       }
+      // A call that waits for the end of an outage must not push those for running cells into the backlog.
+      // Bulk work stays counted, which paces its job.
+      if (
+        !execution.admission.isBulk &&
+        delayMs > 0 &&
+        (isNoRouteRefusal(result) || detail?.code === "region_unreachable")
+      ) {
+        classState.backlog.releaseSlot(execution.admission);
+      }
       let canRetry = isRetryable;
-      if (canRetry && outage && delayMs > 0) {
-        canRetry = await this.#waitForOutageRetry(execution, outage, attemptedAt, detail);
-      } else if (canRetry && isOverloaded && classState.retryQueueLength >= MAX_RETRY_QUEUE_LENGTH) {
+      if (canRetry && isOverloaded && classState.retryQueueLength >= MAX_RETRY_QUEUE_LENGTH) {
         canRetry = await this.#waitInBacklog(execution);
       } else if (canRetry) {
         classState.retryQueueLength += Number(isOverloaded);
@@ -288,34 +297,12 @@ export class Caller {
     return backlog.waitForStart(admission);
   }
 
-  /** Returns false if the call ends before outage admits a retry. Those are due at the same times as without a limit. */
-  async #waitForOutageRetry(
-    execution: Execution,
-    outage: OutageLimiter,
-    attemptedAt: number,
-    detail: ErrorDetail | undefined,
-  ): Promise<boolean> {
-    const { call, admission, classState } = execution;
-    // The call must not push those for running cells into the backlog. Bulk work stays counted, which paces its job.
-    if (!admission.isBulk) {
-      classState.backlog.releaseSlot(admission);
-    }
-    for (let delayMs = addJitter(getRetryDelayMs(execution.retryCount, detail)); ; execution.retryCount++) {
-      if (performance.now() + delayMs >= admission.deadline || !(await sleep(delayMs, call.signal))) {
-        return false;
-      }
-      delayMs = addJitter(getRetryDelayMs(execution.retryCount + 1, detail));
-      if (outage.admitRetry(attemptedAt, admission.deadline, delayMs)) {
-        return true;
-      }
-    }
-  }
-
   /** Returns false if the call ends before its retry may start. It doubles delayMs while a needed token is missing. */
   async #waitForRetry(execution: Execution, delayMs: number, needsToken: boolean): Promise<boolean> {
     const { call, admission, classState } = execution;
     for (let baseMs = delayMs; ; baseMs = Math.min(2 * baseMs, MAX_BUDGET_BACKOFF_MS)) {
-      const jitteredMs = addJitter(baseMs);
+      // Jitter spreads the retries of requests that failed together.
+      const jitteredMs = baseMs * (1 + Math.random() / 4);
       if (needsToken) {
         classState.backlog.extendDeadline(admission);
       } else if (performance.now() + jitteredMs >= admission.deadline) {
@@ -342,15 +329,6 @@ function describeUncertainty(outcome: Outcome, last: ErrorDetail | undefined): E
   return outcome === Outcome.UNKNOWN
     ? create(ErrorSchema, { code: "unknown", message, retryAfterMs: last?.retryAfterMs ?? 0 })
     : undefined;
-}
-
-/** Spreads the retries of requests that failed together. */
-function addJitter(delayMs: number): number {
-  return delayMs * (1 + Math.random() / 4);
-}
-
-function getRetryDelayMs(retryNumber: number, detail: ErrorDetail | undefined): number {
-  return Math.max(detail?.retryAfterMs ?? 0, getBackoffMs(retryNumber, detail?.code));
 }
 
 function getBackoffMs(attemptCount: number, code: string | undefined): number {

@@ -3,6 +3,7 @@ import { mock, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { type Admission, Backlog } from "../src/backlog.js";
 import { type CallClass, ClassState, classifyCall } from "../src/call-class.js";
+import { Caller } from "../src/caller.js";
 import { Client, Outcome } from "../src/index.js";
 
 test("a job's excess is sent as bulk work", async () => {
@@ -233,15 +234,47 @@ test("calls that wait are a job without bulk, at once or gradually, unless they 
   }
 });
 
+test("a restart of the backlog is no progress, and only a new call's timeout counts from its first poll", async (context) => {
+  context.mock.method(performance, "now", () => 60_000);
+  const backlog = new Backlog();
+  const createBulkAdmission = () => ({ ...createExpiredAdmission(0), setsBulk: true });
+  const [refused, returning, submitted] = [createBulkAdmission(), createBulkAdmission(), createBulkAdmission()];
+  backlog.extendDeadline(returning);
+  const starts = await Promise.all([returning, submitted].map((admission) => backlog.waitForStart(admission)));
+  backlog.extendDeadline(refused);
+  assert.deepEqual([starts, refused.deadline], [[false, true], 0]);
+});
+
+test("the calls of a closed loop outlast the default timeout while others of them succeed", (context) => {
+  const [outstandingCount, resultIntervalMs, defaultTimeoutMs] = [2000, 10, 10_000];
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  const backlog = new Backlog();
+  const submitRefusedCall = () => {
+    const admission = { ...createExpiredAdmission(now), deadline: now + defaultTimeoutMs, defaultTimeoutMs };
+    assert.ok(backlog.tryStart(admission));
+    backlog.extendDeadline(admission);
+    return admission;
+  };
+  const outstanding = Array.from({ length: outstandingCount }, submitRefusedCall);
+  // Each result starts the next call, which succeeds after twice the default timeout.
+  for (let index = 0; index < 3 * outstandingCount; index++) {
+    now += resultIntervalMs;
+    const oldest = outstanding.shift() as Admission;
+    backlog.extendDeadline(oldest);
+    assert.ok(oldest.deadline > now, `index=${index}, deadline=${oldest.deadline}, now=${now}`);
+    backlog.finishCall(oldest, true);
+    outstanding.push(submitRefusedCall());
+  }
+});
+
 test("beyond the retry queue, a refused call with the default timeout joins the backlog", async (context) => {
   const now = performance.now();
   context.mock.method(performance, "now", () => now);
-  // This fills the retry queue of the call's class.
-  const findOutageLimiter = function (this: ClassState) {
-    this.retryQueueLength = 16_384;
-    return undefined;
-  };
-  context.mock.method(ClassState.prototype, "findOutageLimiter", findOutageLimiter);
+  // This fills the retry queue of every class.
+  context.mock.method(Caller.prototype, "getClassState", (callClass: CallClass) =>
+    Object.assign(new ClassState(callClass), { retryQueueLength: 16_384 }),
+  );
   for (const options of [{}, { timeoutMs: 60_000 }]) {
     const send: typeof fetch = async (_, init) => {
       const refusal = { outcome: "OUTCOME_REFUSED", error: { code: "overloaded" } };

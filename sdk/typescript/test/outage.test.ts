@@ -2,7 +2,6 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Client } from "../src/index.js";
-import { OutageLimiter } from "../src/outage-limiter.js";
 
 const REFUSALS = [
   { code: "unavailable", retry_after_ms: 1000 },
@@ -45,38 +44,18 @@ test("calls that wait for the end of an outage push no other into the backlog", 
   assert.equal(bulkCount, 0);
 });
 
-// The mocked clock stands still during the outage, so the budget has only its 1,000 initial tokens.
+// The mocked clock stands still, so a budget that these calls shared would not be refilled.
 for (const error of REFUSALS) {
-  test(`the retries after ${error.code} are skipped beyond a budget, until one is served`, async (context) => {
+  test(`no retry after ${error.code} is lost to those of other calls`, { timeout: 120_000 }, async (context) => {
     const [callCount, controller] = [1500, new AbortController()];
-    let [now, attemptCount, isDown] = [0, 0, true];
-    mockClock(context, () => now);
+    let attemptCount = 0;
+    mockClock(context, () => 0);
     context.after(() => controller.abort());
-    const write = createWriter(controller.signal, () => {
-      attemptCount++;
-      return isDown ? error : undefined;
-    });
-    const results = Promise.allSettled(Array.from({ length: callCount }, write));
-    while (attemptCount < callCount + 1000) {
-      await setTimeout(10);
-    }
-    await setTimeout(0.3 * error.retry_after_ms + 100);
-    assert.equal(attemptCount, callCount + 1000);
-    // This gives the budget one token.
-    [isDown, now] = [false, 15];
-    assert.ok((await results).every(({ status }) => status === "fulfilled"));
+    const write = createWriter(controller.signal, () => (++attemptCount <= 2 * callCount ? error : undefined));
+    const results = await Promise.allSettled(Array.from({ length: callCount }, write));
+    assert.ok(results.every(({ status }) => status === "fulfilled"));
   });
 }
-
-test("a retry needs no token before the deadline, or after 10 s without an attempt", (context) => {
-  mockClock(context, () => 0);
-  const limiter = new OutageLimiter();
-  while (limiter.admitRetry(0, Infinity, 1000)) {}
-  assert.deepEqual(
-    [limiter.admitRetry(0, 2000, 1000), limiter.admitRetry(0, 1100, 1000), limiter.admitRetry(-9000, Infinity, 1000)],
-    [false, true, true],
-  );
-});
 
 /** Unlike context.mock, this records no calls, of which these tests make too many. */
 function mockClock(context: TestContext, getTime: () => number): void {
