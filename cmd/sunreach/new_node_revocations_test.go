@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -9,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 	"github.com/sulvane/sunreach/internal/process/node"
 	"github.com/sulvane/sunreach/internal/service/auth"
 )
@@ -60,4 +64,27 @@ func TestNewNodesStartWithTheRevocations(t *testing.T) {
 			requireRevocationCount(directory.GetNodePath(member.Name), expectedCount)
 		}
 	}
+}
+
+func TestTwoWipedNodesRefuseARevokedToken(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	running := clustertest.Start(t, cluster.Config{
+		Directory: filepath.Join(sunreach.directory, defaultWorldDirectory), Regions: []cluster.Region{{Name: "europe", CellCount: 1, ShardCount: 1}},
+	})
+	leaked, members := strings.TrimSpace(sunreach.runCommand("token issue game-server zone-1")), running.GetWorld().ListNodes()
+	sunreach.runCommand("token revoke --subject zone-1")
+	for _, member := range members {
+		requireNoError(t, running.Kill(member.ID))
+	}
+	for _, member := range members[:2] {
+		requireNoError(t, os.RemoveAll(filepath.Join(running.GetDirectory().GetNodePath(member.Name), node.RevocationsFileName)), running.Wipe(member.ID), running.Restart(member.ID))
+	}
+	var failure error
+	for deadline := time.Now().Add(testTimeout); failure == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if answer := sendWithToken(t, http.MethodPost, members[0], "/v1/players/europe:1/tokens", leaked); strings.Contains(answer, "eyJ") {
+			failure = errors.New("the revoked token has got a player token")
+		}
+	}
+	expectedfailure.Require(t, "fixes18f-1", failure)
 }

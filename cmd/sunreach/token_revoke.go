@@ -47,7 +47,7 @@ func (c *tokenRevokeCommand) Run(ctx context.Context) error {
 	time.Sleep(time.Until(revocation.RevokedAt))
 	fmt.Fprintf(standardOutput, "Revoked %s on %d of %d nodes.\n", description, confirmedCount, confirmedCount+len(failures))
 	printReasons("The others follow once they reach one of those:", errors.Join(failures...))
-	printReasons("The world directory has no copy for new nodes until the next `sunreach topology` change:", c.Directory.RecordRevocation(world, revocation))
+	printReasons("The world directory has no copy for new nodes until the next `sunreach topology` change:", c.Directory.RecordRevocation(ctx, world, revocation))
 	return nil
 }
 

@@ -755,3 +755,5 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes18b-3: a longer retention made a deleted location needed again](fixes18b-3-longer-retention-revives-location.md)
 - [fixes18d-1: calls for a recovered region lost their retries to another's outage](fixes18d-1-skipped-retries-fail-calls.md)
 - [fixes18d-2: a restart of TypeScript's backlog counted as progress](fixes18d-2-backlog-restart-counts-as-progress.md)
+- [fixes18f-1: two wiped nodes of a cell accept a revoked token (open)](fixes18f-1-two-wiped-nodes-accept-a-revoked-token.md)
+- [fixes18f-2: concurrent `token revoke` commands lost entries of the authority's copy](fixes18f-2-concurrent-revocations-are-not-recorded.md)

@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
@@ -15,6 +19,8 @@ import (
 
 // A new cell can serve before it has heard any other node. So the authority keeps the
 // revocations that its commands have made or seen, and each new node's directory starts with them.
+
+const revocationsLockTimeout = 30 * time.Second
 
 func (d Directory) getRevocationsPath() string {
 	return filepath.Join(d.getAuthorityPath(), node.RevocationsFileName)
@@ -33,14 +39,29 @@ func mergeRevocations(path string, added []auth.Revocation) (*auth.Revocations, 
 	return merged, merged.Save(path)
 }
 
+// recordRevocations is mergeRevocations for the authority's file. That has a lock of its own, because a topology command holds the directory's for minutes.
+func (d Directory) recordRevocations(ctx context.Context, added []auth.Revocation) (merged *auth.Revocations, err error) {
+	ctx, cancel := context.WithTimeout(ctx, revocationsLockTimeout)
+	defer cancel()
+	var lock io.Closer
+	if err := admin.PollUntil(ctx, func() (err error) {
+		lock, err = vfs.Default.Lock(d.getRevocationsPath() + ".lock")
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	return mergeRevocations(d.getRevocationsPath(), added)
+}
+
 // RecordRevocation adds revocation to the authority's, if the directory has the authority of world.
-func (d Directory) RecordRevocation(world *topology.World, revocation auth.Revocation) error {
+func (d Directory) RecordRevocation(ctx context.Context, world *topology.World, revocation auth.Revocation) error {
 	if isAbsent(d.getKeyRingPath()) {
 		return nil
 	}
 	recorded, err := topology.LoadWorld(d.GetWorldPath())
 	if err == nil && recorded.Epoch == world.Epoch {
-		_, err = mergeRevocations(d.getRevocationsPath(), []auth.Revocation{revocation})
+		_, err = d.recordRevocations(ctx, []auth.Revocation{revocation})
 	}
 	return err
 }
@@ -56,8 +77,7 @@ func (d Directory) copyRevocations(member topology.Node) error {
 
 // CollectRevocations adds those of the nodes in reports to the authority's. It only reports a set that it cannot get, as that of a silent node is missing too.
 func (e *Editor) CollectRevocations(ctx context.Context, reports []admin.NodeReport) error {
-	path := e.directory.getRevocationsPath()
-	collected, err := auth.LoadRevocations(path)
+	collected, err := auth.LoadRevocations(e.directory.getRevocationsPath())
 	if err != nil {
 		return err
 	}
@@ -65,7 +85,7 @@ func (e *Editor) CollectRevocations(ctx context.Context, reports []admin.NodeRep
 	for _, encoded := range encodings {
 		added, err := auth.DecodeRevocations([]byte(encoded))
 		if err == nil {
-			collected, err = mergeRevocations(path, added)
+			collected, err = e.directory.recordRevocations(ctx, added)
 		}
 		if err != nil {
 			return err
