@@ -17,6 +17,7 @@ const (
 
 	minTimersPerEntry, maxTimersPerEntry = 4, 256
 	// The expiry of a trade or a mail counts as one more timer for each ledgerEntriesPerTimer entries that it appends.
+	// A trade's amounts count instead if they are more, because those of a party on another shard are appended there.
 	ledgerEntriesPerTimer = 4
 )
 
@@ -45,11 +46,12 @@ func (s *State) fireTimers(previousTime hlc.Timestamp) {
 			remainingCounts[class] = s.getTimerBudget(previousTime, timer.Deadline)
 		}
 		_, firstSequence := s.holdings.Ledger.GetRange()
+		s.context.ReleasedAmountCount = 0
 		s.handlers.timers[timer.Kind](timer.ID)
 		s.deliverLocalMessages()
 		if (timer.Kind == apply.TimerTrade || timer.Kind == apply.TimerMail) && !s.context.Superseded.SharesTimerBudget {
 			_, nextSequence := s.holdings.Ledger.GetRange()
-			remainingCounts[class] -= int((nextSequence - firstSequence) / ledgerEntriesPerTimer)
+			remainingCounts[class] -= max(int(nextSequence-firstSequence), s.context.ReleasedAmountCount) / ledgerEntriesPerTimer
 		}
 		if remainingCounts[class]--; remainingCounts[class] <= 0 {
 			spentClasses |= budgetClasses

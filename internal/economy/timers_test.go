@@ -63,3 +63,32 @@ func TestLargeTradesExpireInSeparateEntries(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeOffersOfAnotherShardExpireInSeparateEntries(t *testing.T) {
+	t.Parallel()
+	const tradeCount, itemCount = 4, 64
+	for version, expectedCounts := range map[format.Version][]int{format.Version4: {0}, format.Latest: {3, 2, 1, 0}} {
+		w := economytest.NewCheckedWorldAt(t, version)
+		w.BroadcastWrite("update_catalog {catalog_toml: %q}", strings.Replace(economytest.CatalogTOML, "capacity_slots = 4", "capacity_slots = 1000", 1))
+		shard := w.Shards[0]
+		opener, counterparty := w.AddPlayer(shard.ID, 1), w.AddPlayer(w.Shards[1].ID, 1)
+		firstSerial := w.MintAsset(counterparty, "sword", tradeCount*itemCount)
+		deadline := w.Now.Add(10 * time.Second)
+		for trade := range uint64(tradeCount) {
+			var amounts strings.Builder
+			for item := range uint64(itemCount) {
+				fmt.Fprintf(&amounts, "amounts {asset: 'sword' quantity: 1 serial: %d} ", firstSerial+trade*itemCount+item)
+			}
+			opened := w.RequireWrite("ok", opener, "open_trade {counterparty: %q duration_ms: %d}", counterparty, deadline.Sub(w.Now).Milliseconds())
+			w.RequireWrite("ok", counterparty, "offer_trade {trade_id: %d %s}", opened.Reference, amounts.String())
+		}
+		w.Now = deadline.Add(-time.Millisecond)
+		w.CommitEntry(shard)
+		economytest.RequireEqual(t, "open trade count before the deadline", shard.Leader.State.GetCounts().Trades, tradeCount)
+		for _, expectedCount := range expectedCounts {
+			w.Now = w.Now.Add(time.Millisecond)
+			w.CommitEntry(shard)
+			economytest.RequireEqual(t, "open trade count", shard.Leader.State.GetCounts().Trades, expectedCount)
+		}
+	}
+}

@@ -105,6 +105,8 @@ type Context struct {
 	// SkippedRowCount is the number of records that the entry's commands have examined without changing them.
 	SkippedRowCount int
 	CostlyCommands  []CommandCost
+	// ReleasedAmountCount is the number of amounts in the offers of the trades that have closed since the current timer fired.
+	ReleasedAmountCount int
 }
 
 // CommandCost is the work of the command at Index of an entry, in units of service/scheduler.

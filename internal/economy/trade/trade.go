@@ -265,6 +265,7 @@ func (s *Set) closeTradeFor(target *row, state State, confirmer topology.PlayerI
 			credit.IsUnpaid = !hasOffer[1-index] && !s.Superseded.OmitsUnpaidMarks
 		}
 		if credit.Amounts = s.takeOffer(target, party, credit.Recipient); len(credit.Amounts) > 0 || isAlwaysSent {
+			s.ReleasedAmountCount += len(credit.Amounts)
 			if credit.IsUnpaid && credit.Recipient != confirmer {
 				// Some market lanes carry the catalog updates, and so cannot wait for a binding.
 				s.Messages.SendTransfer(&credit)
