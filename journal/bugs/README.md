@@ -757,3 +757,6 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes18d-2: a restart of TypeScript's backlog counted as progress](fixes18d-2-backlog-restart-counts-as-progress.md)
 - [fixes18f-1: two wiped nodes of a cell accept a revoked token (open)](fixes18f-1-two-wiped-nodes-accept-a-revoked-token.md)
 - [fixes18f-2: concurrent `token revoke` commands lost entries of the authority's copy](fixes18f-2-concurrent-revocations-are-not-recorded.md)
+- [fixes18e-1: large offers of a party on another shard stalled writes at their expiry](fixes18e-1-remote-offers-expire-together.md)
+- [fixes18e-2: long property searches got others' searches refused (partly open)](fixes18e-2-long-searches-block-searches.md)
+- [fixes18e-3: an idle node refused the rest of a batch of searches](fixes18e-3-idle-node-refuses-batch.md)

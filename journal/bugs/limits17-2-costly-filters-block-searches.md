@@ -10,11 +10,11 @@ By reading, a refused search also counted as a sample of half its estimate, whic
 **Fix.**
 
 - A stage reads the clock after each search with property filters. After 10 ms it completes what it has, leaves its slot, and waits for another turn.
-- A batch that has computed for 500 ms plus 16 times its charges has its other searches refused. Their retries are admitted at the corrected charge.
+- The rest of a batch that had computed far beyond its charges was refused too, until [fixes18e-3](fixes18e-3-idle-node-refuses-batch.md) removed that.
 - A refusal is no sample.
 
 Yielding inside a search was not tried: it holds the index's read lock, so it would block the feeds while it waits.
 
-**Tests.** `TestSlowSearchesLeaveTheirSlotAndAreRefusedIfUndercharged`, `TestRefusedSearchesAreNoSampleOfTheirCost`. In the script none of 693 searches is refused, with a median of 1 ms and a p99 of 119 (165 with 32 connections).
+**Tests.** `TestSlowSearchesLeaveTheirSlotAndAreAllAnswered`, `TestRefusedSearchesAreNoSampleOfTheirCost`. In the script none of 693 searches is refused, with a median of 1 ms and a p99 of 119 (165 with 32 connections).
 
-**Cost.** Searches with property filters no longer overlap their cache misses with each other, and each takes the read lock. With the queries of `BenchmarkAffixSearch` that is within the noise of a busy machine: 67 to 83 µs alone and 67 to 76 in groups of four with one or two ranges, and 254 to 270 against 251 to 302 with three. One search still keeps its slot until it ends, so others can wait for about that long.
+**Cost.** Searches with property filters no longer overlap their cache misses with each other, and each takes the read lock. With the queries of `BenchmarkAffixSearch` that is within the noise of a busy machine: 67 to 83 µs alone and 67 to 76 in groups of four with one or two ranges, and 254 to 270 against 251 to 302 with three. One search still keeps its slot until it ends, which is [fixes18e-2](fixes18e-2-long-searches-block-searches.md).

@@ -16,7 +16,9 @@ import (
 // which on a saturated node starves the feed. Here it waits only for the
 // searches that have started.
 type feedLock struct {
-	mutex sync.RWMutex
+	// A reader holds one of mutex and filterMutex, and a writer both. Searches with property filters can take long, and hold
+	// filterMutex. A writer locks that first, so the other readers continue while it waits for them.
+	mutex, filterMutex sync.RWMutex
 	// released is closed and replaced by each unlockForWriter.
 	released atomic.Pointer[chan struct{}]
 	// waitingCount is the number of readers that have found the lock taken, and have yet to get it.
@@ -35,7 +37,10 @@ var errPoisoned = &panics.Error{Value: "the search index has failed, and is bein
 
 func (l *feedLock) initialize() { l.released.Store(new(make(chan struct{}))) }
 
-func (l *feedLock) lockForWriter() { l.mutex.Lock() }
+func (l *feedLock) lockForWriter() {
+	l.filterMutex.Lock()
+	l.mutex.Lock()
+}
 
 // unlockForWriter leaves readerTime to the readers that wait.
 func (l *feedLock) unlockForWriter(readerTime time.Duration) {
@@ -43,6 +48,7 @@ func (l *feedLock) unlockForWriter(readerTime time.Duration) {
 		l.owedTime += readerTime
 	}
 	l.mutex.Unlock()
+	l.filterMutex.Unlock()
 	close(*l.released.Swap(new(make(chan struct{}))))
 }
 
@@ -66,31 +72,35 @@ func (l *feedLock) waitUntilUnused(deadline time.Time) {
 	}
 }
 
-// lockForReader panics without the lock if it is poisoned.
-func (l *feedLock) lockForReader() {
-	if l.waitForReadLock(); l.isPoisoned.Load() {
-		l.unlockForReader()
+func (l *feedLock) lockForReader() { l.lockShared(&l.mutex) }
+
+func (l *feedLock) unlockForReader() { l.unlockShared(&l.mutex) }
+
+// lockShared takes l.mutex or l.filterMutex. It panics without the lock if it is poisoned.
+func (l *feedLock) lockShared(mutex *sync.RWMutex) {
+	if l.waitForReadLock(mutex); l.isPoisoned.Load() {
+		l.unlockShared(mutex)
 		panic(errPoisoned)
 	}
 }
 
-func (l *feedLock) waitForReadLock() {
+func (l *feedLock) waitForReadLock(mutex *sync.RWMutex) {
 	l.readerCount.Add(1)
 	released := l.released.Load()
-	if l.mutex.TryRLock() {
+	if mutex.TryRLock() {
 		return
 	}
 	l.waitingCount.Add(1)
 	defer l.waitingCount.Add(-1)
 	for {
 		<-*released
-		if released = l.released.Load(); l.mutex.TryRLock() {
+		if released = l.released.Load(); mutex.TryRLock() {
 			return
 		}
 	}
 }
 
-func (l *feedLock) unlockForReader() {
-	l.mutex.RUnlock()
+func (l *feedLock) unlockShared(mutex *sync.RWMutex) {
+	mutex.RUnlock()
 	l.readerCount.Add(-1)
 }

@@ -2,6 +2,7 @@ package search
 
 import (
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -110,8 +111,12 @@ func (x *Index) Search(queries []*Query, copyPage func(index int, page Page)) (a
 
 // run returns false, and answers no query, if the Index is not searchable.
 func (g *searchGroup) run(x *Index, queries []*Query, copyPage func(index int, page Page)) bool {
-	x.lock.lockForReader()
-	defer x.lock.unlockForReader()
+	mutex := &x.lock.mutex
+	if slices.ContainsFunc(queries, func(query *Query) bool { return len(query.Filters) > 0 }) {
+		mutex = &x.lock.filterMutex
+	}
+	x.lock.lockShared(mutex)
+	defer x.lock.unlockShared(mutex)
 	if !x.IsSearchable() {
 		return false
 	}

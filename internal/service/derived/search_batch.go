@@ -26,8 +26,6 @@ const (
 	maxStageCost = 256
 	// maxSlotTime is the time after which a stage whose charges were too low leaves its slot, and waits for another turn.
 	maxSlotTime = 10 * time.Millisecond
-	// A batch that has computed for maxSlotWait, and for 16 times its charges, has its other searches refused. Their retries get the corrected charge.
-	maxTimePerCostUnit = 160 * time.Microsecond
 	// maxPooledSearchCount bounds the waiting searches of a searchBatch that is reused.
 	maxPooledSearchCount = 256
 )
@@ -55,8 +53,6 @@ type searchBatch struct {
 	checkAt        time.Time
 	// executedCount is the number of elements of ready that have been answered.
 	executedCount int
-	// remainingTime is how long the batch may still compute.
-	remainingTime time.Duration
 	// relayed has the calls for each better peer. Those of nil are not for the node's copy.
 	relayed map[*relayPeer][]*rpc.Call
 	relays  panics.WaitGroup
@@ -73,7 +69,7 @@ var searchBatches = sync.Pool{New: func() any { return &searchBatch{relayed: map
 
 func (s *Service) takeSearchBatch(receiver synchronous.BatchReceiver, policy peerPolicy) *searchBatch {
 	batch := searchBatches.Get().(*searchBatch)
-	batch.Service, batch.receiver, batch.policy, batch.remainingTime = s, receiver, policy, maxSlotWait
+	batch.Service, batch.receiver, batch.policy = s, receiver, policy
 	return batch
 }
 
@@ -153,14 +149,15 @@ func (b *searchBatch) runStage(ctx context.Context, calls []*rpc.Call, fillReady
 		fillReady()
 		return
 	}
-	for b.takeSlotOrRefuse(ctx, calls) {
-		b.executeStage(fillReady)
+	for {
+		slot := b.takeSlotOrRefuse(ctx, calls)
+		if slot == nil {
+			break
+		}
+		b.executeStage(slot, fillReady)
 		elapsed := time.Since(b.view.now)
 		b.fallBack(ctx, b.failed)
-		b.failed, b.remainingTime = b.failed[:0], b.remainingTime-elapsed
-		for _, call := range b.answered {
-			b.remainingTime += time.Duration(call.Charge.Amount) * maxTimePerCostUnit
-		}
+		b.failed = b.failed[:0]
 		if len(b.answered) > 0 {
 			b.queryCount.Add(uint64(len(b.answered)))
 			b.receiver.CompleteBatch(b.answered, elapsed)
@@ -180,25 +177,25 @@ func (b *searchBatch) appendUnexecutedCalls(calls []*rpc.Call) []*rpc.Call {
 	return calls
 }
 
-// takeSlotOrRefuse completes calls unless it returns true.
-func (b *searchBatch) takeSlotOrRefuse(ctx context.Context, calls []*rpc.Call) bool {
+// takeSlotOrRefuse completes calls if it returns nil.
+func (b *searchBatch) takeSlotOrRefuse(ctx context.Context, calls []*rpc.Call) *slotQueue {
 	timeout := maxSlotWait
 	if b.isRelayed() {
 		timeout = maxRelayedSlotWait
 	}
-	if b.remainingTime > 0 && b.searchSlots.takeSlot(ctx, timeout) {
-		return true
+	if slot := b.searchSlots.takeSlot(ctx, timeout); slot != nil {
+		return slot
 	}
 	if ctx.Err() == nil { // Nobody awaits a cancelled hedge.
 		b.shedCount.Add(uint64(len(calls)))
 	}
 	b.refuseSearches(calls, errSearchesOverloaded)
-	return false
+	return nil
 }
 
 // executeStage executes elements of ready for up to maxSlotTime. It releases the caller's slot, also in a panic.
-func (b *searchBatch) executeStage(fillReady func()) {
-	defer func() { b.searchSlots.releaseSlot(b.view.now) }()
+func (b *searchBatch) executeStage(slot *slotQueue, fillReady func()) {
+	defer func() { b.searchSlots.releaseSlot(slot, b.view.now) }()
 	b.view = b.takeCopyView(b.view.indexCopy)
 	fillReady()
 	b.answered = b.answered[:0]
@@ -336,13 +333,14 @@ func (s *Service) readListings(ctx context.Context, request *sunreachv1.SearchLi
 		return s.buildValidationFailure(failure, translator.Layout)
 	}
 	b := s.takeSearchBatch(nil, ignorePeers)
-	if !s.searchSlots.takeSlot(ctx, maxSlotWait) {
+	slot := s.searchSlots.takeSlot(ctx, maxSlotWait)
+	if slot == nil {
 		if b.release(); ctx.Err() == nil {
 			s.shedCount.Add(1)
 		}
 		return buildFailure(errSearchesOverloaded)
 	}
-	defer s.searchSlots.releaseSlot(time.Now())
+	defer s.searchSlots.releaseSlot(slot, time.Now())
 	b.view, b.ready = s.takeIndexView(), append(b.ready, pendingSearch{Search: *query})
 	if b.executeReadySearches(b.ready, func(*rpc.Call) { response = b.encoder.buildResponse() }) == 0 {
 		response = buildFailure(errNoLongerIndexNode)

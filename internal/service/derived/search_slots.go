@@ -20,15 +20,17 @@ const (
 // searchSlots bounds the goroutines that execute searches. Go has no priorities, so
 // an unbounded number would keep the event loop and the feeds waiting for a processor.
 type searchSlots struct {
-	// taken has an element for each such goroutine.
+	// taken has an element for each such goroutine, except one of a caller with hasExtraSlot.
 	taken chan struct{}
+	// maxCallerSlotCount bounds those of one caller.
+	maxCallerSlotCount int
 	// usedTime is the time.Duration since the last yield for which slots were taken.
 	usedTime atomic.Int64
 	// waitingCount is the number of goroutines that wait for a slot.
 	waitingCount atomic.Int32
 
 	mutex sync.Mutex
-	// queues has the callers with a waiting goroutine.
+	// queues has the callers with a goroutine that has a slot or waits for one.
 	queues map[slotCaller]*slotQueue
 }
 
@@ -38,15 +40,26 @@ type slotCaller struct {
 	subject string
 }
 
-// slotQueue lets as many goroutines of one caller wait for a slot as there are slots. So callers take turns, however many searches each has.
+// slotQueue lets maxCallerSlotCount goroutines of one caller have a slot or wait for one. So callers take turns, however many searches each has.
 type slotQueue struct {
+	caller slotCaller
 	// admitted has an element for each of those goroutines, and referenceCount also counts the others.
 	admitted       chan struct{}
 	referenceCount int
+	// runningCount is the number of those that have a slot.
+	runningCount atomic.Int32
+	// hasExtraSlot is set when the caller has taken every slot. One is then left to the others, because a search can outlast maxSlotWait.
+	hasExtraSlot atomic.Bool
+}
+
+// initialize lets slotCount goroutines search, and one more while slotCount of them are one caller's.
+func (s *searchSlots) initialize(slotCount int) {
+	// A single slot would always be one caller's, so its extra slot is permanent.
+	s.taken, s.maxCallerSlotCount, s.queues = make(chan struct{}, max(2, slotCount)), slotCount, map[slotCaller]*slotQueue{}
 }
 
 // openQueue returns the queue of the caller of ctx.
-func (s *searchSlots) openQueue(ctx context.Context) (queue *slotQueue, closeQueue func()) {
+func (s *searchSlots) openQueue(ctx context.Context) (queue *slotQueue) {
 	var caller slotCaller
 	if principal := auth.FromContext(ctx); principal != nil {
 		caller = slotCaller{principal.Role, principal.Subject}
@@ -54,40 +67,62 @@ func (s *searchSlots) openQueue(ctx context.Context) (queue *slotQueue, closeQue
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if queue = s.queues[caller]; queue == nil {
-		queue = &slotQueue{admitted: make(chan struct{}, cap(s.taken))}
+		queue = &slotQueue{caller: caller, admitted: make(chan struct{}, s.maxCallerSlotCount)}
 		s.queues[caller] = queue
 	}
 	queue.referenceCount++
-	return queue, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if queue.referenceCount--; queue.referenceCount == 0 {
-			delete(s.queues, caller)
-		}
+	return queue
+}
+
+func (s *searchSlots) closeQueue(queue *slotQueue) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if queue.referenceCount--; queue.referenceCount == 0 {
+		delete(s.queues, queue.caller)
 	}
 }
 
-// takeSlot fails after timeout, or once nobody awaits the answers.
-func (s *searchSlots) takeSlot(ctx context.Context, timeout time.Duration) bool {
+// takeSlot returns the argument of releaseSlot. It returns nil after timeout, or once nobody awaits the answers.
+func (s *searchSlots) takeSlot(ctx context.Context, timeout time.Duration) *slotQueue {
 	if ctx.Err() != nil {
-		return false
+		return nil
 	}
-	select {
-	case s.taken <- struct{}{}:
-		return true
-	default:
+	queue := s.openQueue(ctx)
+	isAdmitted := tryAddElement(queue.admitted)
+	if hasSlot := isAdmitted && tryAddElement(s.taken); !hasSlot && !s.waitForSlot(ctx, timeout, queue, isAdmitted) {
+		s.closeQueue(queue)
+		return nil
 	}
+	if int(queue.runningCount.Add(1)) == cap(s.taken) && queue.hasExtraSlot.CompareAndSwap(false, true) {
+		<-s.taken
+	}
+	return queue
+}
+
+// waitForSlot leaves no element in queue.admitted if it fails. isAdmitted says that the goroutine has one already.
+func (s *searchSlots) waitForSlot(ctx context.Context, timeout time.Duration, queue *slotQueue, isAdmitted bool) bool {
 	s.waitingCount.Add(1)
 	defer s.waitingCount.Add(-1)
-	queue, closeQueue := s.openQueue(ctx)
-	defer closeQueue()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if !addElement(ctx, queue.admitted) {
+	if !isAdmitted && !addElement(ctx, queue.admitted) {
 		return false
 	}
-	defer func() { <-queue.admitted }()
-	return addElement(ctx, s.taken)
+	if !addElement(ctx, s.taken) {
+		<-queue.admitted
+		return false
+	}
+	return true
+}
+
+// tryAddElement fails if semaphore is full.
+func tryAddElement(semaphore chan<- struct{}) bool {
+	select {
+	case semaphore <- struct{}{}:
+		return true
+	default:
+		return false
+	}
 }
 
 // addElement waits for room in semaphore, and fails if ctx ends first.
@@ -105,7 +140,7 @@ func addElement(ctx context.Context, semaphore chan<- struct{}) bool {
 //
 // Once some wait here, each that gets a slot runs next on the same processor, ahead of the log's and the peers' goroutines. So it then yields
 // more often. Such a yield postpones the next by its own duration, so that long tasks cannot take over half of the slots' time.
-func (s *searchSlots) releaseSlot(takenAt time.Time) {
+func (s *searchSlots) releaseSlot(queue *slotQueue, takenAt time.Time) {
 	now, isContended := time.Now(), s.waitingCount.Load() > 0
 	if usedTime := time.Duration(s.usedTime.Add(int64(now.Sub(takenAt)))); usedTime >= yieldInterval || isContended && usedTime >= contendedYieldInterval {
 		s.usedTime.Store(0)
@@ -113,5 +148,9 @@ func (s *searchSlots) releaseSlot(takenAt time.Time) {
 			s.usedTime.Add(-int64(time.Since(now)))
 		}
 	}
-	<-s.taken
+	if queue.runningCount.Add(-1); !queue.hasExtraSlot.Swap(false) {
+		<-s.taken
+	}
+	<-queue.admitted
+	s.closeQueue(queue)
 }

@@ -37,10 +37,10 @@ func (r *turnRecorder) CompleteBatch(calls []*rpc.Call, _ time.Duration) {
 	}
 }
 
-func TestSlowSearchesLeaveTheirSlotAndAreRefusedIfUndercharged(t *testing.T) {
+func TestSlowSearchesLeaveTheirSlotAndAreAllAnswered(t *testing.T) {
 	t.Parallel()
 	const searchCount = 20
-	for amount, expectedCount := range map[uint32]int{8: 6, 10_000: searchCount} {
+	for _, amount := range []uint32{8, 10_000} {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			serving := startLaggingNodes(t, regionLags{})[0]
 			source := serving.findServingCopy()
@@ -63,8 +63,8 @@ func TestSlowSearchesLeaveTheirSlotAndAreRefusedIfUndercharged(t *testing.T) {
 					b.ready = append(b.ready, pendingSearch{*query, call})
 				}
 			})
-			if expected := slices.Repeat([]int{1}, expectedCount); !slices.Equal(recorder.answeredCounts, expected) || recorder.refusedCount != searchCount-expectedCount {
-				t.Errorf("amount=%d: answered_counts=%v refused_count=%d, expected %v and the others refused", amount, recorder.answeredCounts, recorder.refusedCount, expected)
+			if expected := slices.Repeat([]int{1}, searchCount); !slices.Equal(recorder.answeredCounts, expected) || recorder.refusedCount != 0 {
+				t.Errorf("amount=%d: answered_counts=%v refused_count=%d, expected %v and no refusal", amount, recorder.answeredCounts, recorder.refusedCount, expected)
 			}
 		})
 	}

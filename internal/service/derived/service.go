@@ -88,7 +88,7 @@ func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service 
 	s := &Service{backend: backend, logger: logger, publishers: map[topology.ShardID]*publisher{}, peerObservations: make(chan struct{}, maxPeerObservationCount)}
 	s.role.Store(&role{})
 	s.partitionCopies.Store(new([]*indexCopy))
-	s.searchSlots.taken, s.searchSlots.queues = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4)), map[slotCaller]*slotQueue{}
+	s.searchSlots.initialize(max(1, runtime.GOMAXPROCS(0)*3/4))
 	s.floors.Store(&leaderboard.Rankings{})
 	s.index = search.NewIndex(readProperties)
 	s.mirror = s.newMirror(layout, s.index, feedLogSizeBytes)
