@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"time"
@@ -44,11 +45,16 @@ func (d Directory) recordRevocations(ctx context.Context, added []auth.Revocatio
 	ctx, cancel := context.WithTimeout(ctx, revocationsLockTimeout)
 	defer cancel()
 	var lock io.Closer
+	var openErr *fs.PathError
 	if err := admin.PollUntil(ctx, func() (err error) {
-		lock, err = vfs.Default.Lock(d.getRevocationsPath() + ".lock")
+		if lock, err = vfs.Default.Lock(d.getRevocationsPath() + ".lock"); errors.As(err, &openErr) {
+			return nil // Only contention is transient.
+		}
 		return err
 	}); err != nil {
 		return nil, err
+	} else if openErr != nil {
+		return nil, openErr
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
 	return mergeRevocations(d.getRevocationsPath(), added)

@@ -1,7 +1,10 @@
 package provision
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"testing"
 	"time"
@@ -29,5 +32,12 @@ func TestConcurrentRevocationsAreAllRecorded(t *testing.T) {
 	}
 	if recorded, err := auth.LoadRevocations(directory.getRevocationsPath()); err != nil || recorded.Len() != revocationCount {
 		t.Errorf("revocation_count=%d error=%v, expected %d", recorded.Len(), err, revocationCount)
+	}
+}
+
+func TestUnwritableRevocationsFailWithoutATimeout(t *testing.T) {
+	_, err := Directory(t.TempDir()).recordRevocations(t.Context(), nil)
+	if !errors.Is(err, fs.ErrNotExist) || errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("error=%v, expected only that the authority's directory does not exist", err)
 	}
 }
