@@ -69,7 +69,7 @@ func (p *player) sendWrite(ctx context.Context, key string, request *sunreachv1.
 			}
 		case sunreachv1.Outcome_OUTCOME_ERROR:
 			if mayTakeEffect { // Nor does an error, such as an expired token.
-				return nil, fmt.Errorf("the outcome of key=%s is unknown: %w", key, err)
+				return nil, fmt.Errorf("the outcome of key=%s is unknown: %s", key, err.Error())
 			}
 			return response, err
 		default:
