@@ -24,10 +24,10 @@ func buildFreeze(w *worker, r *request) {
 	})
 }
 
-// buildRemoval is an operator's removal of an auction, which may have a bidder to refund.
+// buildRemoval is an operator's removal of an auction, which may have a bidder to refund. It is no bystander, because the auction then stays open for 2 s.
 func buildRemoval(w *worker, r *request) {
 	if w.setMarketTarget(r, true) {
-		r.operation = "remove_listing"
+		r.operation, r.class = "remove_listing", classLoad
 		r.write = &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_RemoveListing{
 			RemoveListing: &sunreachv1.RemoveListing{ListingId: r.target},
 		}}

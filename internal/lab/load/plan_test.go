@@ -195,3 +195,15 @@ func TestHotShardProbeUsesOtherPlayersOfTheHotShard(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalIsNoBystander(t *testing.T) {
+	counts := map[bool]int{}
+	for _, r := range emitAll(t, "all-operations", "scale=0.01") {
+		if r.operation == "remove_listing" {
+			counts[r.class == classLoad]++
+		}
+	}
+	if counts[true] == 0 || counts[false] > 0 {
+		t.Errorf("load_count=%d bystander_count=%d, expected only load", counts[true], counts[false])
+	}
+}
