@@ -96,7 +96,9 @@ the location and the retention change; the operator deletes what `archive show` 
 The wrong guess was that a copy concerns its own shard. It has the world's last cut, and a copied cell that runs again moves that cut to a time for which the other shards' logs may be only in a predecessor.
 With two copied cells, the cut moves to the end of the one that stayed down.
 
-The model has no outages, lost objects, keys, added regions or restored cells, and does not check `status`.
+A tester then revived a deleted location with a standby's late upload (fixes19c-1) and with an added region (fixes19c-2), which the model lacked. It now has a second series with both. After the fixes, 0 of 3,000 schedules of each series failed.
+
+The model has no outages, lost objects, keys or restored cells, and does not check `status`.
 
 ## Checked on real processes
 

@@ -761,3 +761,5 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes18e-2: long property searches got others' searches refused (partly open)](fixes18e-2-long-searches-block-searches.md)
 - [fixes18e-3: an idle node refused the rest of a batch of searches](fixes18e-3-idle-node-refuses-batch.md)
 - [fixes19b-1: `bench` counted a removal's delay as a bystander's latency](fixes19b-1-bench-times-a-removal-as-a-bystander.md)
+- [fixes19c-1: a standby's late upload made a deleted location needed again](fixes19c-1-late-standby-revives-location.md)
+- [fixes19c-2: `add-region` made a deleted location needed again](fixes19c-2-added-region-revives-location.md)

@@ -94,6 +94,21 @@ func (d Directory) ChangeArchiveSettings(ctx context.Context, change func(*archi
 	return saveErr
 }
 
+// recordObsoleteArchiveLocations is Archive.RecordObsoletePredecessors for the world's archive, if that is enabled. It repeats no request to the current location.
+func (d Directory) recordObsoleteArchiveLocations(ctx context.Context) error {
+	settings, err := archive.LoadSettings(d.GetArchiveSettingsPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil || !settings.IsEnabled {
+		return err
+	}
+	opened, err := archive.Open(settings)
+	if err != nil {
+		return err
+	}
+	return opened.RecordObsoletePredecessors(ctx)
+}
+
 func (d Directory) hasMovedNode(world *topology.World) bool {
 	return slices.ContainsFunc(world.ListPeers(), func(member topology.Node) bool {
 		_, err := os.Stat(d.GetConfigPath(member.Name))

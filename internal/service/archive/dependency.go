@@ -41,8 +41,9 @@ func (p *predecessor) removeOutdatedCopies(ctx context.Context) error {
 	return nil
 }
 
-// recordObsoletePredecessors sets WasObsolete in the records of the direct predecessors that are obsolete, because the operator may have deleted them.
-func (a *Archive) recordObsoletePredecessors(ctx context.Context) error {
+// RecordObsoletePredecessors sets WasObsolete in the records of the direct predecessors that are obsolete, because the operator may have deleted them.
+// It precedes a change that could make one needed again: a longer retention, or a shard without an earlier checkpoint.
+func (a *Archive) RecordObsoletePredecessors(ctx context.Context) error {
 	predecessors, err := a.openPredecessors(ctx, predecessorTimeout)
 	for _, previous := range predecessors {
 		if previous.successor == a && previous.isObsolete && previous.Location != "" {
@@ -72,7 +73,8 @@ func (p *predecessor) updateDependency(ctx context.Context, union *Archive, shar
 		watched = append(watched, copied.Shard)
 	}
 	ends, endErr := union.FindStoredEnds(ctx, watched)
-	checkpoints, err := p.successor.listAllCheckpoints(ctx, slices.DeleteFunc(slices.Clone(shards), p.Copies.hasShard))
+	uncopied := slices.DeleteFunc(slices.Clone(shards), p.Copies.hasShard)
+	checkpoints, err := p.successor.listAllCheckpoints(ctx, uncopied)
 	if err = errors.Join(endErr, err); err != nil {
 		return err
 	}
@@ -83,17 +85,25 @@ func (p *predecessor) updateDependency(ctx context.Context, union *Archive, shar
 	horizon := p.successor.getHorizon(checkpoints, now)
 	var unchanged shardCopies
 	for index, copied := range p.Copies {
-		if end := ends[index+1]; end > copied.StoredThrough {
-			// The world's last cut may be at end, and the copy lacks the other shards' states at that time.
-			horizon = min(horizon, end)
-		} else {
+		if end := ends[index+1]; end <= copied.StoredThrough {
 			unchanged = append(unchanged, copied)
+		} else if end > p.replacedAt || !p.successor.hasStatesAt(ctx, append(uncopied, copied.Shard), end) {
+			// The world's last cut may be at end. The copy has the other shards' states only up to its own time, which covers a standby's late upload.
+			horizon = min(horizon, end)
 		}
 	}
 	if p.isObsolete = len(checkpoints) > 0 && !p.isNeededFrom(horizon, checkpoints); !p.isObsolete {
 		p.Copies = unchanged
 	}
 	return nil
+}
+
+// hasStatesAt reports whether each of shards has a chain that reaches timestamp. After an error the result is false.
+func (a *Archive) hasStatesAt(ctx context.Context, shards []topology.ShardID, timestamp hlc.Timestamp) bool {
+	return !slices.ContainsFunc(shards, func(shard topology.ShardID) bool {
+		chain, err := a.FindChain(ctx, shard, timestamp)
+		return err != nil || chain == nil || chain.End.Timestamp < timestamp
+	})
 }
 
 // markObsoletePredecessors applies updateDependency to opened, in which each successor precedes its predecessors. After an error one counts as needed.

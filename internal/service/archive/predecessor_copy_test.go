@@ -119,3 +119,22 @@ func TestRestoreRefusesWithoutTheLocationOfAReturnedCell(t *testing.T) {
 	}
 	expectedfailure.Require(t, "archive-2", failure)
 }
+
+func TestLateStandbyKeepsThePreviousLocationUnlessItsCutWasCopied(t *testing.T) {
+	for isCutCopied, expected := range map[bool]string{false: "status=1 show=1", true: "status=0 show=0"} {
+		w, err := newMovedWorld(t, func(*testReplica) {})
+		economytest.RequireNoError(t, err)
+		archivedCount, second, copiedThrough := len(w.log), w.world.Regions.ListShards()[1], w.now
+		w.applyMints(2)
+		// The second shard has uploaded to the previous location, and the copy has ended either before or after that.
+		name := w.current.getShardPath(second, logDirectory, segment{Position{copiedThrough, 2}, Position{w.now, 4}}.formatName())
+		economytest.RequireNoError(t, w.previous.putObject(t.Context(), name, nil))
+		if isCutCopied {
+			economytest.RequireNoError(t, w.current.putObject(t.Context(), name, nil))
+		}
+		economytest.RequireNoError(t, w.archive.renewPredecessors(t.Context(), w.world.Regions.ListShards(), shardCopies{{testShards[0], copiedThrough}}))
+		economytest.RequireNoError(t, w.current.putEntries(t.Context(), testShards[0], w.log[archivedCount-1:]))
+		w.runSecondShard(3)
+		economytest.RequireEqual(t, "locations", w.describeLocations(), expected)
+	}
+}

@@ -108,7 +108,34 @@ func (m *locationModel) runCells(duration time.Duration, hasCheckpoints bool) {
 	}
 }
 
-// runStep runs one of: down:CELL, up:CELL, file:CELL, location:NAME, retention:DURATION, enable, write, wait, delete and delete:NAME.
+// uploadStandbyEntries uploads one more millisecond of a cell that is down to the current location.
+func (m *locationModel) uploadStandbyEntries(cell *modelCell) {
+	if !cell.isDown {
+		return
+	}
+	target, err := Open(m.settings)
+	m.requireNoError(err)
+	uploaded := segment{cell.archived, Position{cell.archived.Timestamp.Add(time.Millisecond), cell.archived.Index + 2}}
+	m.requireNoError(target.putObject(m.t.Context(), target.getShardPath(cell.shard, logDirectory, uploaded.formatName()), nil))
+	cell.archived = uploaded.last
+}
+
+// addRegion does what `topology add-region` does, once and only while every cell is up. The new cell, d, then uploads its first checkpoint.
+func (m *locationModel) addRegion() {
+	if len(m.world.Regions) > 1 || slices.ContainsFunc(m.cells, func(cell modelCell) bool { return cell.isDown }) {
+		return
+	}
+	current, err := Open(m.settings)
+	m.requireNoError(err)
+	m.requireNoError(current.RecordObsoletePredecessors(m.t.Context()))
+	m.world, err = m.world.AddRegion(topology.RegionSpecification{Name: "asia", ShardCount: 1, Machines: []topology.Machine{{Host: "d"}, {Host: "e"}, {Host: "f"}}})
+	m.requireNoError(err)
+	m.requireNoError(current.PutWorld(m.t.Context(), m.world))
+	m.cells = append(m.cells, modelCell{shard: m.world.Regions.ListShards()[len(m.cells)], settings: m.settings})
+	m.runCells(time.Minute, true)
+}
+
+// runStep runs one of: add-region, down:CELL, up:CELL, file:CELL, standby:CELL, location:NAME, retention:DURATION, enable, write, wait, delete and delete:NAME.
 func (m *locationModel) runStep(step string) {
 	m.completedSteps = append(m.completedSteps, step)
 	verb, argument, _ := strings.Cut(step, ":")
@@ -117,7 +144,13 @@ func (m *locationModel) runStep(step string) {
 	case "down", "up":
 		m.cells[argument[0]-'a'].isDown = verb == "down"
 	case "file":
-		m.cells[argument[0]-'a'].settings = m.settings
+		if index := int(argument[0] - 'a'); index < len(m.cells) {
+			m.cells[index].settings = m.settings
+		}
+	case "add-region":
+		m.addRegion()
+	case "standby":
+		m.uploadStandbyEntries(&m.cells[argument[0]-'a'])
 	case "location":
 		changed.Location = filepath.Join(m.directory, argument)
 		m.enableArchive(changed)
@@ -180,7 +213,7 @@ func checkLocationSchedule(t *testing.T, schedule string) {
 	economytest.RequireNoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		m := newLocationModel(t)
-		for step := range strings.FieldsSeq(schedule + " delete up:a file:a file:b file:c enable wait delete") {
+		for step := range strings.FieldsSeq(schedule + " delete up:a file:a file:b file:c file:d enable wait delete") {
 			m.runStep(step)
 			m.checkRestore()
 		}
@@ -201,6 +234,9 @@ func TestLocationSchedules(t *testing.T) {
 		"longer retention":                        "down:b location:B file:a file:c wait delete retention:9h",
 		"return after a longer retention":         "down:b location:B file:a file:c wait retention:9h up:b write down:b",
 		"earlier record of a reused location":     "location:B file:a file:b file:c wait location:A file:a file:b file:c wait location:C location:B",
+		"late standby":                            "down:b location:B file:a file:c wait delete standby:b",
+		"late standbys of two cells":              "down:b write down:c location:B file:a wait delete standby:c standby:b up:c",
+		"added region":                            "down:b location:B file:a file:b file:c wait delete up:b add-region down:b location:C",
 	} {
 		t.Run(name, func(t *testing.T) { checkLocationSchedule(t, schedule) })
 	}
@@ -214,6 +250,13 @@ func TestRandomLocationSchedules(t *testing.T) {
 		"location:A", "location:B", "location:C", "location:D", "retention:1h", "retention:9h", "enable",
 		"write", "wait", "delete", "delete", "delete:B", "delete:C",
 	}
+	t.Run("leaders", func(t *testing.T) { checkRandomLocationSchedules(t, choices) })
+	t.Run("standbys and an added region", func(t *testing.T) {
+		checkRandomLocationSchedules(t, append(choices, "standby:a", "standby:b", "standby:b", "standby:c", "up:a up:b up:c add-region", "file:d"))
+	})
+}
+
+func checkRandomLocationSchedules(t *testing.T, choices []string) {
 	for seed := range *locationSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

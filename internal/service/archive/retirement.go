@@ -64,7 +64,7 @@ func (a *Archive) RetirePrevious(ctx context.Context, previous Settings) error {
 		err = retired.Retire(ctx, a.settings)
 	}
 	if err == nil && previous.RetentionSeconds < a.settings.RetentionSeconds {
-		err = retired.recordObsoletePredecessors(ctx)
+		err = retired.RecordObsoletePredecessors(ctx)
 	}
 	if err != nil {
 		return err
