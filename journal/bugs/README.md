@@ -763,3 +763,6 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes19b-1: `bench` counted a removal's delay as a bystander's latency](fixes19b-1-bench-times-a-removal-as-a-bystander.md)
 - [fixes19c-1: a standby's late upload made a deleted location needed again](fixes19c-1-late-standby-revives-location.md)
 - [fixes19c-2: `add-region` made a deleted location needed again](fixes19c-2-added-region-revives-location.md)
+- [fixes19a-1: after a cell's restore, a tombstone of the earlier life prevented a repair](fixes19a-1-earlier-life-tombstone.md)
+- [fixes19a-2: before finalization, a move's source deleted the only logs of acknowledged writes](fixes19a-2-version-4-deletes-salvage-copy.md)
+- [fixes19a-3: a shard that moved back reinstalled deleted replicas (open without a tombstone)](fixes19a-3-returning-shard-installs-deleted-replica.md)

@@ -28,15 +28,30 @@ func (h *Host) listDiscardedShards() []topology.ShardID {
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.salvagedLogStarts)), func(shard topology.ShardID) bool {
 		_, isAbsenceConfirmed := h.absence.answers[shard]
-		return h.groupsByShard[shard] != nil || isAbsenceConfirmed || !h.tombstones.durable[shard].Position.IsBefore(h.salvagedLogStarts[shard])
+		return h.groupsByShard[shard] != nil || isAbsenceConfirmed || !h.tombstones.durable[shard].IsBefore(configuration{Position: h.salvagedLogStarts[shard]})
 	})
 }
 
+// MayNeedSalvagedLogs reports whether a salvage copy may have the only log of acknowledged writes of a shard without a group.
+// It is true until SetSalvagedLogs is called. No leader confirms an absence before cluster version 5.
+func (h *Host) MayNeedSalvagedLogs() bool {
+	for shard := range h.salvagedLogStarts {
+		if _, isAbsenceConfirmed := h.absence.answers[shard]; h.groupsByShard[shard] == nil && !isAbsenceConfirmed {
+			return true
+		}
+	}
+	return h.salvagedLogStarts == nil
+}
+
 // AdmitRebuiltState reports whether the node should install a state of the shard with metadata.
-// If the shard has no group and its tombstone is not before that state, its rebuild ends for this run.
+// If the shard's tombstone is not before that state, its rebuild ends for this run, even if a move back has created an empty group.
 func (h *Host) AdmitRebuiltState(shard topology.ShardID, metadata replicastore.Metadata) bool {
-	if h.groupsByShard[shard] == nil && !h.tombstones.durable[shard].IsBefore(metadata.Configuration) {
+	if tombstone, hasTombstone := h.tombstones.durable[shard]; hasTombstone && !tombstone.IsBefore(metadata.Configuration) {
 		delete(h.salvagedLogStarts, shard)
+		if !slices.Contains(h.refusedRebuilds, shard) {
+			h.refusedRebuilds = append(h.refusedRebuilds, shard)
+		}
+		return false
 	}
 	return slices.Contains(h.ListStatelessShards(), shard)
 }

@@ -1,9 +1,12 @@
 package replication_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/engine/replicastore"
 	"github.com/sulvane/sunreach/internal/engine/replication"
@@ -45,9 +48,9 @@ func TestDiscardedMajorityOutsideThePlacementIsSalvaged(t *testing.T) {
 	}
 }
 
-func TestSalvageCopyOfADeletedReplicaIsNotInstalled(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1, 1, 3, 3)
+// moveShardAndKeepSalvageCopy moves the first shard to the second cell, and kills all nodes.
+// It gives node 1 a salvage copy of its deleted replica, whose metadata it returns.
+func (c *cluster) moveShardAndKeepSalvageCopy() replicastore.Metadata {
 	shard, source := c.shards[0], c.getNode(1)
 	c.runFor(2 * time.Second)
 	log, err := wal.ReadBatches(source.disk.fileSystem, logDirectory)
@@ -57,10 +60,20 @@ func TestSalvageCopyOfADeletedReplicaIsNotInstalled(t *testing.T) {
 	c.requireNoError(err)
 	c.moveShard(shard, 1)
 	c.waitUntilHealthy()
+	c.waitUntil("the source has deleted its replica", func() bool { return len(source.process.host.GetStatus().Replicas) == 0 })
+	c.runFor(time.Second)
+	c.requireNoError(source.disk.store.Flush()) // Otherwise the crash undoes the deletion.
 	for _, n := range c.nodes {
 		n.kill()
 	}
 	source.salvageCopies, source.salvagedLogs = append(source.salvageCopies, damagedCopy{store, kv.Range{}, isAnyKey}), [][]wal.Batch{log}
+	return metadata
+}
+
+func TestSalvageCopyOfADeletedReplicaIsNotInstalled(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 3, 3)
+	shard, source, metadata := c.shards[0], c.getNode(1), c.moveShardAndKeepSalvageCopy()
 	source.start()
 	c.runFor(10 * time.Second)
 	host := source.process.host
@@ -68,12 +81,81 @@ func TestSalvageCopyOfADeletedReplicaIsNotInstalled(t *testing.T) {
 		c.failf("the source has replicas=%v and stateless_shards=%v; expected neither, and no salvaged state", replicas, shards)
 	}
 
-	// The log of a life before a restore may have a higher term than the tombstone.
+	// The state is checked even if the log starts after the tombstone.
 	logs, err := replication.DecodeSalvagedLogs(source.id, source.salvagedLogs)
 	c.requireNoError(err)
 	logs[shard].Entries[0].Term = new(uint64(1000))
 	host.SetSalvagedLogs(logs)
 	if len(host.ListStatelessShards()) != 1 || host.AdmitRebuiltState(shard, metadata) || len(host.ListStatelessShards()) != 0 {
 		c.failf("expected the tombstone to refuse the state of index=%d, and to end its rebuild", metadata.Applied.Index)
+	}
+}
+
+func TestReturningShardDoesNotInstallADeletedReplica(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 3, 3)
+	shard, source, metadata := c.shards[0], c.getNode(1), c.moveShardAndKeepSalvageCopy()
+	c.moveShard(shard, 0)
+	source.start()
+	c.runFor(10 * time.Second)
+	host := source.process.host
+	laterMetadata := metadata
+	laterMetadata.Configuration.Position.Term += 1000
+	if !host.AdmitRebuiltState(shard, laterMetadata) {
+		c.failf("the empty group refused a state whose membership is after the tombstone")
+	}
+	if host.AdmitRebuiltState(shard, metadata) || len(host.ListSalvagedStates())+len(host.ListStatelessShards()) != 0 {
+		c.failf("expected the tombstone to refuse the state of index=%d, and to end its rebuild", metadata.Applied.Index)
+	}
+	for _, n := range c.nodes[1:] {
+		n.start()
+	}
+	c.waitUntilHealthy()
+}
+
+func TestReplicaDeletedInVersion4IsNotInstalled(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3, 3) // This seed starts in cluster version 3.
+	c.setClusterVersion(format.Version4)
+	shard, source, metadata := c.shards[0], c.getNode(1), c.moveShardAndKeepSalvageCopy()
+	c.moveShard(shard, 0)
+	source.start()
+	c.runFor(10 * time.Second)
+	var failure error
+	if source.process.host.AdmitRebuiltState(shard, metadata) {
+		failure = errors.New("the node admits the state of a replica that it deleted without a tombstone")
+	}
+	expectedfailure.Require(t, "fixes19a-3", failure)
+}
+
+func TestTombstoneOfAnEarlierLifeDoesNotPreventARebuild(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 3, 3)
+	shard, source, metadata := c.shards[0], c.getNode(1), c.moveShardAndKeepSalvageCopy()
+	source.start()
+	logs, err := replication.DecodeSalvagedLogs(source.id, source.salvagedLogs)
+	c.requireNoError(err)
+	// A restore restarts the terms, so this position has a lower term than the tombstone.
+	start := replicastore.Position{Term: 1, Index: replicastore.GetNextLifeIndex(metadata.Applied.Index) + 1}
+	logs[shard].Entries[0].Term, logs[shard].Entries[0].Index, metadata.Configuration.Position = &start.Term, &start.Index, start
+	if source.process.host.SetSalvagedLogs(logs); !source.process.host.AdmitRebuiltState(shard, metadata) {
+		c.failf("the tombstone of an earlier life refused the state with position=%v", start)
+	}
+}
+
+func TestSalvagedLogWithoutAGroupIsNeededUntilALeaderConfirmsTheAbsence(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3, 3) // This seed starts in cluster version 3.
+	c.setClusterVersion(format.Version4)
+	c.moveShardAndKeepSalvageCopy()
+	for _, n := range c.nodes {
+		n.start()
+	}
+	for _, version := range []format.Version{format.Version4, format.Version5} {
+		c.setClusterVersion(version)
+		c.runFor(5 * time.Second)
+		if actual, expected := c.getNode(1).process.host.MayNeedSalvagedLogs(), version == format.Version4; actual != expected {
+			c.failf("MayNeedSalvagedLogs=%t in cluster_version=%d; expected %t", actual, version, expected)
+		}
 	}
 }

@@ -160,9 +160,10 @@ func (h *Host) installRebuiltReplica(rebuilt RebuiltReplica) (*recoveredLog, err
 }
 
 // ListStatelessShards returns the shards of which the node has no state, and knows no leader that could send it.
+// It omits those whose rebuild AdmitRebuiltState has ended.
 func (h *Host) ListStatelessShards() (shards []topology.ShardID) {
 	for _, g := range h.groups {
-		if g.isEmpty() && g.leader == 0 && g.incomingSnapshot == nil {
+		if g.isEmpty() && g.leader == 0 && g.incomingSnapshot == nil && !slices.Contains(h.refusedRebuilds, g.shard) {
 			shards = append(shards, g.shard)
 		}
 	}

@@ -37,7 +37,9 @@ func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 		status, err := n.GetReadiness(ctx)
 		if err != nil || status.TopologyVersion == 0 {
 			return
-		} else if isRepairComplete(status) {
+		}
+		isComplete := isRepairComplete(status) && !n.mayNeedSalvagedLogs(ctx)
+		if isComplete {
 			if err := disk.FinishRebuild(); err != nil {
 				n.logger.Error("could not record the end of the rebuild", "error", err)
 				return
@@ -60,9 +62,15 @@ func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 		}
 		n.hasSalvageCopy.Store(false)
 		if removed := slices.Concat(names, disk.ListCorruptStoreNames()); len(removed) > 0 {
-			n.logger.Info("removed the copies of the damaged store", "names", removed, "is_repair_complete", isRepairComplete(status))
+			n.logger.Info("removed the copies of the damaged store", "names", removed, "is_repair_complete", isComplete)
 		}
 	})
+}
+
+// mayNeedSalvagedLogs is also true if the run ends.
+func (n *Node) mayNeedSalvagedLogs(ctx context.Context) bool {
+	var isNeeded bool
+	return n.loop.execute(ctx, func() { isNeeded = n.loop.engine.Host().MayNeedSalvagedLogs() }) != nil || isNeeded
 }
 
 func (n *Node) listCopiedReplicas(copies []storage.StoreCopy) (replicas []repair.CopiedReplica, err error) {

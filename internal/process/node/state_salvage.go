@@ -24,11 +24,11 @@ func (n *Node) readSalvagedLogs(disk *storage.Disk) (map[topology.ShardID]*repli
 // startSalvagedLogScan calls Host.SetSalvagedLogs in the background, so that the copies do not delay the start.
 func (n *Node) startSalvagedLogScan(disk *storage.Disk) (stop func()) {
 	return startTask(func(ctx context.Context) {
-		if logs, err := n.readSalvagedLogs(disk); err != nil {
+		logs, err := n.readSalvagedLogs(disk)
+		if err != nil {
 			n.logger.Warn("could not read the logs of the salvage copies", "error", err)
-		} else if len(logs) > 0 {
-			_ = n.loop.execute(ctx, func() { n.loop.engine.Host().SetSalvagedLogs(logs) }) // It fails only if the run ends.
 		}
+		_ = n.loop.execute(ctx, func() { n.loop.engine.Host().SetSalvagedLogs(logs) }) // It fails only if the run ends.
 	})
 }
 
