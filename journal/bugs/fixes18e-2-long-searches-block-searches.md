@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- A subject has at most as many slots as before. While it has all of them, there is one more for the others. A node with a single slot always has that second one.
+- A subject has at most as many slots as before. While it has all of them, there is one more for the others.
 - Searches with property filters take a read lock of their own, which a writer takes first. Other readers continue while it waits there.
 
 | Build | Refused plain searches | The same while listings are created |
@@ -23,8 +23,9 @@ A permanent extra slot was rejected by reasoning: many subjects would then searc
 **Tests.** `TestOneCallerLeavesASlotToTheOthers`, `TestPlainSearchPassesAWriterThatWaitsForAPropertySearch`.
 
 **Cost.** Each turn at a slot takes a mutex twice, and allocates a queue unless its subject has another search: an uncontended turn takes 0.76 µs in all, on a loaded machine. Each group of changes takes a second lock.
-A node with one or two processors runs two subjects' searches at once.
+
+**Tried and undone.** A node with a single slot always had that second one. On two processors, a tester then saw the median purchase take 58 ms instead of 3 (fixes20a-2). `TestSingleSlotLeavesTheOtherProcessorToWrites`.
 
 **Still open.** Changes and others' property searches wait for a long search, and those hold their slots meanwhile (`TestPropertySearchPassesAWriterThatWaitsForAnother`).
-Two subjects can take every slot, and all relayed searches count as one subject (`TestTwoCallersLeaveASlotToTheOthers`).
+Two subjects can take every slot, and all relayed searches count as one subject, so one caller who sends to every node is two (fixes20a-1; `TestTwoCallersLeaveASlotToTheOthers`).
 A full fix needs a search that can leave its slot and the lock, and resume in trees that have changed. That was not tried.

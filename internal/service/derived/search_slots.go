@@ -22,8 +22,6 @@ const (
 type searchSlots struct {
 	// taken has an element for each such goroutine, except one of a caller with hasExtraSlot.
 	taken chan struct{}
-	// maxCallerSlotCount bounds those of one caller.
-	maxCallerSlotCount int
 	// usedTime is the time.Duration since the last yield for which slots were taken.
 	usedTime atomic.Int64
 	// waitingCount is the number of goroutines that wait for a slot.
@@ -40,7 +38,7 @@ type slotCaller struct {
 	subject string
 }
 
-// slotQueue lets maxCallerSlotCount goroutines of one caller have a slot or wait for one. So callers take turns, however many searches each has.
+// slotQueue lets as many goroutines of one caller have a slot or wait for one as there are slots. So callers take turns, however many searches each has.
 type slotQueue struct {
 	caller slotCaller
 	// admitted has an element for each of those goroutines, and referenceCount also counts the others.
@@ -53,9 +51,9 @@ type slotQueue struct {
 }
 
 // initialize lets slotCount goroutines search, and one more while slotCount of them are one caller's.
+// A single slot is always one caller's, so it gets no other: that would leave two processors nothing for writes.
 func (s *searchSlots) initialize(slotCount int) {
-	// A single slot would always be one caller's, so its extra slot is permanent.
-	s.taken, s.maxCallerSlotCount, s.queues = make(chan struct{}, max(2, slotCount)), slotCount, map[slotCaller]*slotQueue{}
+	s.taken, s.queues = make(chan struct{}, slotCount), map[slotCaller]*slotQueue{}
 }
 
 // openQueue returns the queue of the caller of ctx.
@@ -67,7 +65,7 @@ func (s *searchSlots) openQueue(ctx context.Context) (queue *slotQueue) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if queue = s.queues[caller]; queue == nil {
-		queue = &slotQueue{caller: caller, admitted: make(chan struct{}, s.maxCallerSlotCount)}
+		queue = &slotQueue{caller: caller, admitted: make(chan struct{}, cap(s.taken))}
 		s.queues[caller] = queue
 	}
 	queue.referenceCount++
@@ -93,7 +91,7 @@ func (s *searchSlots) takeSlot(ctx context.Context, timeout time.Duration) *slot
 		s.closeQueue(queue)
 		return nil
 	}
-	if int(queue.runningCount.Add(1)) == cap(s.taken) && queue.hasExtraSlot.CompareAndSwap(false, true) {
+	if int(queue.runningCount.Add(1)) == cap(s.taken) && cap(s.taken) > 1 && queue.hasExtraSlot.CompareAndSwap(false, true) {
 		<-s.taken
 	}
 	return queue

@@ -29,7 +29,7 @@ func runSlotSearch(t *testing.T, slots *searchSlots, subject string, duration ti
 
 func TestOneCallerLeavesASlotToTheOthers(t *testing.T) {
 	t.Parallel()
-	for _, slotCount := range []int{1, 2, 3, 24} {
+	for _, slotCount := range []int{2, 3, 24} {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			var slots searchSlots
 			slots.initialize(slotCount)
@@ -57,14 +57,29 @@ func TestOneCallerLeavesASlotToTheOthers(t *testing.T) {
 				t.Errorf("slot_count=%d: %d searches of another caller were answered, expected 50", slotCount, count)
 			}
 			longSearches.Wait()
-			if count, expected := countAnswered(3*slotCount, 2*maxSlotWait, strconv.Itoa), max(2, slotCount); count != expected {
-				t.Errorf("slot_count=%d: different callers ran %d searches at once, expected %d", slotCount, count, expected)
+			if count := countAnswered(3*slotCount, 2*maxSlotWait, strconv.Itoa); count != slotCount {
+				t.Errorf("slot_count=%d: different callers ran %d searches at once", slotCount, count)
 			}
 			if len(slots.taken) != 0 || len(slots.queues) != 0 {
 				t.Errorf("slot_count=%d: taken_count=%d queues=%v without a search", slotCount, len(slots.taken), slots.queues)
 			}
 		})
 	}
+}
+
+func TestSingleSlotLeavesTheOtherProcessorToWrites(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var slots searchSlots
+		slots.initialize(1)
+		var searches sync.WaitGroup
+		defer searches.Wait()
+		searches.Go(func() { runSlotSearch(t, &slots, "europe:1", 2*maxSlotWait) })
+		time.Sleep(time.Millisecond)
+		if runSlotSearch(t, &slots, "europe:2", 0) {
+			t.Error("two searches have run at once with slot_count=1")
+		}
+	})
 }
 
 func TestTwoCallersLeaveASlotToTheOthers(t *testing.T) {
@@ -91,7 +106,6 @@ func TestCallersTakeTurnsAtTheSearchSlots(t *testing.T) {
 		const searchDuration = 100 * time.Millisecond
 		var slots searchSlots
 		slots.initialize(1)
-		slots.taken <- struct{}{} // The callers share the remaining slot.
 		runSearch := func(subject string) bool { return runSlotSearch(t, &slots, subject, searchDuration) }
 		var searches sync.WaitGroup
 		for range 16 {
