@@ -95,13 +95,13 @@ func (e *Editor) commitRegion(ctx context.Context, specification topology.Region
 	if err != nil {
 		return err
 	}
-	// A region cannot be removed, and would stay unusable for as long as one shard is down.
+	if err := e.directory.recordObsoleteArchiveLocations(ctx); err != nil {
+		e.reportProgress(fmt.Sprintf("warning: a previous location of the archive may be named again for one retention: %v", err))
+	}
+	// A region cannot be removed, and would stay unusable for as long as one shard is down. So nothing slow follows this check.
 	status := e.client.GetBriefStatus(ctx, e.world)
 	if err := cmp.Or(status.CheckRegionsJoined(), status.CheckMajorities()); err != nil {
 		return fmt.Errorf("every shard must run, and the previous region must have joined, but %w; see `sunreach status`", err)
-	}
-	if err := e.directory.recordObsoleteArchiveLocations(ctx); err != nil {
-		e.reportProgress(fmt.Sprintf("warning: a previous location of the archive may be named again for one retention: %v", err))
 	}
 	if err := errors.Join(os.RemoveAll(e.directory.getGenesisPath("")), durable.CreateDirectory(e.directory.getGenesisPath(""))); err != nil {
 		return err
