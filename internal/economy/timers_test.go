@@ -64,6 +64,34 @@ func TestLargeTradesExpireInSeparateEntries(t *testing.T) {
 	}
 }
 
+func TestEarlierTradesAddNoWeightToAnExpiry(t *testing.T) {
+	t.Parallel()
+	const tradeCount, itemCount = 4, 64
+	w := economytest.NewCheckedWorld(t)
+	w.BroadcastWrite("update_catalog {catalog_toml: %q}", strings.Replace(economytest.CatalogTOML, "capacity_slots = 4", "capacity_slots = 1000", 1))
+	shard := w.Shards[0]
+	opener, counterparty := w.AddPlayer(shard.ID, 1), w.AddPlayer(shard.ID, 1)
+	firstSerial, deadline := w.MintAsset(counterparty, "sword", itemCount), w.Now.Add(10*time.Second)
+	var amounts strings.Builder
+	for item := range uint64(itemCount) {
+		fmt.Fprintf(&amounts, "amounts {asset: 'sword' quantity: 1 serial: %d} ", firstSerial+item)
+	}
+	cancelled := w.RequireWrite("ok", opener, "open_trade {counterparty: %q duration_ms: 10000}", counterparty)
+	w.RequireWrite("ok", counterparty, "offer_trade {trade_id: %d %s}", cancelled.Reference, amounts.String())
+	w.RequireWrite("ok", opener, "cancel_trade {trade_id: %d}", cancelled.Reference)
+	for range tradeCount {
+		w.RequireWrite("ok", opener, "open_trade {counterparty: %q duration_ms: %d}", counterparty, deadline.Sub(w.Now).Milliseconds())
+	}
+	for _, step := range []struct {
+		offset        time.Duration
+		expectedCount int
+	}{{-time.Millisecond, tradeCount}, {0, 0}} {
+		w.Now = deadline.Add(step.offset)
+		w.CommitEntry(shard)
+		economytest.RequireEqual(t, "open trade count", shard.Leader.State.GetCounts().Trades, step.expectedCount)
+	}
+}
+
 func TestLargeOffersOfAnotherShardExpireInSeparateEntries(t *testing.T) {
 	t.Parallel()
 	const tradeCount, itemCount = 4, 64
