@@ -113,6 +113,23 @@ func TestReturningShardDoesNotInstallADeletedReplica(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
+func TestRefusedOldCopyLeavesTheRebuildOfALaterReplica(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 3, 3)
+	shard, source, metadata := c.shards[0], c.getNode(1), c.moveShardAndKeepSalvageCopy()
+	c.moveShard(shard, 0)
+	source.start()
+	c.runFor(10 * time.Second)
+	if source.process.host.AdmitRebuiltState(shard, metadata) {
+		c.failf("expected the tombstone to refuse the state of index=%d", metadata.Applied.Index)
+	}
+	var failure error
+	if metadata.Configuration.Position.Term += 1000; !source.process.host.AdmitRebuiltState(shard, metadata) {
+		failure = errors.New("the node then refuses a state whose membership is after the tombstone")
+	}
+	expectedfailure.Require(t, "fixes21a-1", failure)
+}
+
 func TestReplicaDeletedInVersion4IsNotInstalled(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3, 3) // This seed starts in cluster version 3.

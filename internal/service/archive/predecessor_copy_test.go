@@ -104,6 +104,19 @@ func TestUploadToThePreviousLocationOutdatesACopy(t *testing.T) {
 	w.checkRestore(lostAt)
 }
 
+func TestRecordingObsoleteLocationsReportsAnUnreadableRecord(t *testing.T) {
+	w, err := newMovedWorld(t, func(*testReplica) {})
+	economytest.RequireNoError(t, err)
+	listed, err := w.current.listPredecessors(t.Context())
+	economytest.RequireNoError(t, err)
+	economytest.RequireNoError(t, w.current.putObject(t.Context(), listed[0].recordName, []byte("no record")))
+	var failure error
+	if w.current.RecordObsoletePredecessors(t.Context()) == nil {
+		failure = errors.New("RecordObsoletePredecessors returned no error")
+	}
+	expectedfailure.Require(t, "fixes21b-1", failure)
+}
+
 func TestRestoreRefusesWithoutTheLocationOfAReturnedCell(t *testing.T) {
 	w, err := newMovedWorld(t, func(*testReplica) {})
 	economytest.RequireNoError(t, err)
