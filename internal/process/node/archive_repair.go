@@ -58,7 +58,7 @@ func (n *Node) startArchiveRepair(disk *storage.Disk, stopRun func(error)) (stop
 			}
 			if err := r.attemptRepair(ctx); err == nil {
 				delay = archiveRepairInterval
-			} else if ctx.Err() == nil {
+			} else if ctx.Err() == nil && !errors.Is(err, ErrStopped) {
 				delay = min(2*delay, maxArchiveRepairDelay)
 				n.logger.Error("could not repair from the archive", "error", err, "retry_delay", delay.String())
 			}
