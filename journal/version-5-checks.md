@@ -48,8 +48,35 @@ Three rules about clocks were undone for that reason. A change that admits a req
 `launch-day-cell` with 4M accounts on a quiet machine of 32 cores, alternating, had worst bystander p99s of 49, 63 and 48 ms at 8d1f961e, and 49, 49 and 49 at 75ce8f49. A second series had 199, 58 and 48 at 8d1f961e, and 205, 49 and 79 at 3b3a73b3; the host withheld 60 to 90 CPU-seconds in its first pair.
 The nodes used 11.0 to 11.7 cores there, against 10.6 to 10.8. All twelve runs were valid and had no violation.
 
+## The last fixes
+
+Four testers of 7273e1c3 made 17 finds. The worst was a regression: the HTTP clients [paid the wrong player](bugs/clients17-4-reused-request-pays-another-player.md) if a request was reused beside a wrong clock.
+Twelve testers of the following fixes made 30 more. One was a restore that omitted archived writes, which a model test of the archive's locations now covers.
+Four changes were undone because they were worse than their bugs: the inventories' own allowance on a full disk, the clients' budget of retries in an outage, the refusal of an undercharged batch of searches, and an extra search slot on two processors.
+
+| Check at 86bbdbe6 | Result |
+| --- | --- |
+| The recorded check, 6 minutes, 193 rules, 2.63M cases | Three rules failed, all in documented behaviour: a bid that a fault delays past the close (U28), a write in a cut's first 2 s (U68), and a receipt that names its redeemer's later ID |
+| The 117 scripts of the fourth release's finds | 114 passed. Three could not set up their case, and passed once adapted: a stale draw is refused, a future drop needs `announces_now`, and an `override` behind the archive needs `--ignore-archive` |
+| An upgrade from c57a456f, rollback, second upgrade and finalization, with kills, moves and cell restores | Passed |
+| The same without faults | Its 15,363 writes and its audits were right. It failed for [a spurious error in a log](bugs/shutdown-logs-a-failed-repair.md) |
+
+In both upgrades, one shard's archive had a gap of 0.1 to 0.2 s during a rolling restart between the binaries, which `status` reported. Its cause was not traced.
+
+`launch-day-cell` with 4M accounts, alternating on a quiet machine. All twelve runs were valid and had no violation.
+
+| Series | Commit | Worst bystander p99, ms | Write p99, ms | Nodes' cores |
+| --- | --- | --- | --- | --- |
+| 1 | c57a456f | 70, 70, 69 | 48, 48, 49 | 8.4, 7.7, 7.7 |
+| 1 | ee392388 | 49, 80, 80 | 41, 45, 43 | 11.1, 11.0, 11.2 |
+| 2 | 7273e1c3 | 57, 50, 48 | 41, 43, 33 | 11.2, 11.3, 11.3 |
+| 2 | 86bbdbe6 | 67, 50, 58 | 41, 44, 36 | 11.1, 11.1, 11.4 |
+
+The four worst of the later commits' six runs were all in second 17, and no run of the earlier commits was. In the one that was examined, the generator's own send lag was 49 ms in that second. The cause was not found.
+
 ## Leads
 
+- The simulator's fixed seeds pass if a bid floor never expires, or an auction sells during its deferred removal. Only unit tests of the market cover those.
 - A control takes messages in the square of the shards. With 192 shards a switch took 0.14 to 0.18 s, instead of 0.09 to 0.11 s.
 - The script of fixes10a-3 had one stale read in 10,322. A cut between two cells made 53 reads of drops stale.
 - A node with log writes of 40 ms did not become `slow` beside peers whose hosts withheld 14%.
