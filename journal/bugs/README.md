@@ -769,3 +769,4 @@ How each was found, its cause, and the fixes that were tried. [known-issues.md](
 - [fixes21a-1: the refusal of an old salvage copy also ends the archive's repair (open)](fixes21a-1-refused-copy-ends-the-repair.md)
 - [fixes21b-1: `add-region` can make a deleted location needed again without a warning (open)](fixes21b-1-added-region-revives-location-silently.md)
 - [A stopping node logged that it could not repair from the archive](shutdown-logs-a-failed-repair.md)
+- [fixes22-1: `add-region` checks the majorities by stale reports (open)](fixes22-1-added-region-uses-stale-reports.md)

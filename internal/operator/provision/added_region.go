@@ -100,7 +100,9 @@ func (e *Editor) commitRegion(ctx context.Context, specification topology.Region
 	}
 	// A region cannot be removed, and would stay unusable for as long as one shard is down. So nothing slow follows this check.
 	status := e.client.GetBriefStatus(ctx, e.world)
-	if err := cmp.Or(status.CheckRegionsJoined(), status.CheckMajorities()); err != nil {
+	if err := cmp.Or(status.CheckRegionsJoined(), status.CheckMajorities()); ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err != nil {
 		return fmt.Errorf("every shard must run, and the previous region must have joined, but %w; see `sunreach status`", err)
 	}
 	if err := errors.Join(os.RemoveAll(e.directory.getGenesisPath("")), durable.CreateDirectory(e.directory.getGenesisPath(""))); err != nil {
